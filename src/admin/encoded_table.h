@@ -6,7 +6,7 @@
 namespace rangefs {
 
 /// An array of objects that is encoded row by row, because a JSON tree needs about ten times the
-/// memory of its text (journal/administration.md).
+/// memory of its text (journal/design/admin/administration.md).
 class EncodedTable {
  public:
   void append_row(const AdminJson& row) {

@@ -7,7 +7,7 @@
 namespace rangefs {
 namespace {
 
-// The gap between the limits amortizes conversions. See journal/lock-table.md.
+// The gap between the limits amortizes conversions. See journal/design/state/lock-table.md.
 constexpr size_t kMaximumArraySize = 64;
 constexpr size_t kMinimumIndexSize = 16;
 /// Most locks are released soon, so the newest ones of an indexed table wait in the array.

@@ -1,6 +1,7 @@
 #pragma once
 
-// Deadlock detection for all clients of this process. See journal/deadlock-detection.md.
+// Deadlock detection for all clients of this process. See
+// journal/design/client/deadlock-detection.md.
 //
 // While a lock call without a timeout has waited for long, a thread examines the process that made
 // it. If all threads of that process wait, it asks each server who holds the locks, and reports the

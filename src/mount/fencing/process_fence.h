@@ -28,7 +28,7 @@ namespace rangefs::mount {
 ///    that applies to the mappings of read-write descriptors.
 /// 3. Their changes in flight finish.
 ///
-/// Thread-safe. See journal/finding-a-hang.md.
+/// Thread-safe. See journal/design/mount/finding-a-hang.md.
 class ProcessFence final : public RequestFilter {
  public:
   ProcessFence(InodeTable& inodes, PageInvalidator& invalidator)

@@ -11,7 +11,8 @@ namespace {
 /// FUSE_DIRECT_IO_ALLOW_MMAP, in `flags2`.
 constexpr uint32_t kAllowSharedMappings = 1U << (36 - 32);
 /// The protocol version of Linux 6.16. Earlier kernels write back from temporary pages, for which
-/// an invalidation does not wait, so an unlock could overtake stores. See journal/mount-mmap.md.
+/// an invalidation does not wait, so an unlock could overtake stores. See
+/// journal/design/mount/mount-mmap.md.
 constexpr uint32_t kMinSharedMappingMinorVersion = 44;
 
 KernelChannel* instance = nullptr;

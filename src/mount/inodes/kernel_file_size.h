@@ -15,7 +15,8 @@ namespace rangefs::mount {
 
 /// Bounds on the kernel's copy of one file's size. The kernel uses that copy, without a request,
 /// for mappings, sendfile and the offset of an append. The mount knows only bounds, because the
-/// kernel discards attributes that raced with a write. See journal/mount-file-size.md. Thread-safe.
+/// kernel discards attributes that raced with a write. See journal/design/mount/mount-file-size.md.
+/// Thread-safe.
 class KernelFileSize {
  public:
   /// The bytes of a page that is read now which the kernel may replace with zeros, unreported.

@@ -18,7 +18,7 @@ namespace rangefs::mount {
 
 /// Copies of the pages of one file as the kernel's page cache received them. The kernel writes
 /// back whole pages, and only the bytes that differ from the copy may go to the server: the others
-/// can belong to another client's record. See journal/mount-mmap.md. Thread-safe.
+/// can belong to another client's record. See journal/design/mount/mount-mmap.md. Thread-safe.
 class MappedFile {
  public:
   /// Past this, the caller should drop the file's pages from the kernel's cache.

@@ -15,8 +15,8 @@ namespace rangefs::mount {
 /// copies that the kernel may have. Directories are named by their file IDs.
 ///
 /// The kernel counts a timeout from when its thread runs again, so each is half of the time for
-/// which the copy counts as in use. See journal/directory-leases.md. Not thread-safe. Performs no
-/// I/O.
+/// which the copy counts as in use. See journal/design/state/directory-leases.md. Not thread-safe.
+/// Performs no I/O.
 class LeasedDirectories {
  public:
   [[nodiscard]] client::RecallCursor get_cursor() const { return cursor_; }

@@ -13,7 +13,7 @@ namespace rangefs::mount {
 
 /// A LOOKUP does not say whether an OPEN will follow. For a process whose recent lookups of regular
 /// files led to opens, the mount opens the name instead of looking it up, and keeps the file here
-/// for the OPEN. See journal/open-with-lookup.md. Request loop only.
+/// for the OPEN. See journal/design/mount/open-with-lookup.md. Request loop only.
 class OpenPredictor {
  public:
   explicit OpenPredictor(client::Client& client) : client_(client) {}

@@ -8,7 +8,7 @@
 // contents of each extent that another client overwrites. A whole-page WRITE that would restore
 // exactly those contents skips the extent. Past the limit on extents, the server keeps only the
 // range in which it has lost track, and refuses what may be a stale page there. See
-// journal/kernel-client.md.
+// journal/design/state/kernel-client.md.
 //
 // Every function requires the file's mutex.
 

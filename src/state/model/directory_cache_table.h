@@ -16,7 +16,7 @@ struct Client;
 /// Which clients cache which parts of which directories. A grant lasts until it is recalled, but is
 /// usable only during its holder's one short lease. So a change waits for a silent holder only
 /// until that lease expires, and the holder learns of the recall when it renews.
-/// See journal/directory-leases.md. Not thread-safe. Performs no I/O.
+/// See journal/design/state/directory-leases.md. Not thread-safe. Performs no I/O.
 class DirectoryCacheTable {
  public:
   /// After this many grants, a client starts again with an empty cache.

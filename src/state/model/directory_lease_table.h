@@ -10,7 +10,7 @@ namespace rangefs {
 /// For clients of version 0.2.0: short promises that no other client changes a directory. There is
 /// no recall: a change waits for the expiry, so a stopped holder delays nobody for longer.
 /// Directories share a fixed number of slots, which can only add a wait or refuse a lease. See
-/// journal/directory-leases.md. Not thread-safe. Performs no I/O.
+/// journal/design/state/directory-leases.md. Not thread-safe. Performs no I/O.
 class DirectoryLeaseTable {
  public:
   /// A `duration` of 0 grants nothing. The previous server instance may have granted leases until

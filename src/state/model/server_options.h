@@ -43,12 +43,13 @@ struct NfsServerOptions {
   /// Also delegate to clients other than this project's library. They gain local locks and caching.
   /// It is off because Linux keeps granting locks after its lease has expired, so two clients can
   /// hold one lock. Turn it on only where no client can be cut off for a lease. See
-  /// journal/delegation-eligibility.md.
+  /// journal/design/state/delegation-eligibility.md.
   bool delegates_to_all_clients = false;
   /// The conventional grace period of RFC 8881 section 8.4.2.1: every client is recorded, and no
   /// file is served until all have sent RECLAIM_COMPLETE. It gains conformance with clients and
   /// test suites that expect NFS4ERR_GRACE for every new open. It is off because one absent client
-  /// then stops all others for a lease. Turn it on only for those. See journal/per-file-grace.md.
+  /// then stops all others for a lease. Turn it on only for those. See
+  /// journal/design/state/per-file-grace.md.
   bool has_server_wide_grace = false;
   StateLimits limits;
   /// Longest time that a conflicting request is parked before it gets a retry reply.

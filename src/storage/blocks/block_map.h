@@ -1,7 +1,7 @@
 #pragma once
 
 // The index of one version of a file's data: a copy-on-write radix tree in the block pool, and a
-// short list of changes that override it. See journal/block-store.md.
+// short list of changes that override it. See journal/design/storage/block-store.md.
 
 #include <boost/endian/buffers.hpp>
 

@@ -5,7 +5,8 @@
 namespace rangefs {
 
 /// Writes applied blocks to the device, commits checkpoints, and limits writers to the pace of
-/// both. See journal/checkpoint-latency.md and journal/write-throttling.md.
+/// both. See journal/design/storage/checkpoint-latency.md and
+/// journal/design/storage/write-throttling.md.
 class Checkpointer {
  public:
   /// A checkpoint that is encoded after the request, and is at or after `log_offset`.

@@ -5,7 +5,7 @@
 namespace rangefs {
 
 /// Enlarges the log of a running store as files are added, so that it holds a burst that updates
-/// half of them. See journal/log-growth.md.
+/// half of them. See journal/design/storage/log-growth.md.
 ///
 /// The new part is allocated and zeroed. Frames are then written at their locations for both sizes,
 /// until a checkpoint after the first such frame records the new size.

@@ -1,0 +1,495 @@
+# Journal
+
+`design/` has one entry for each key decision, with the options, their numbers and what failed.
+`measurements/` has the runs behind the manual's figures, and `bugs/` the cause and fix of each bug.
+An entry describes the code of its time. `scripts/index-journal` generates this page.
+
+## design/access
+
+- [Client rules, local users and reload](design/access/client-rules.md)
+- [The cost of TLS in the close](design/access/tls-cost.md)
+
+## design/admin
+
+- [Review of administration, backup and restore](design/admin/administration-review.md)
+- [Administration and monitoring](design/admin/administration.md)
+- [Packaging](design/admin/packaging.md)
+
+## design/backup
+
+- [A backup that reports success restores](design/backup/backups-that-restore.md)
+- [Incremental backups, and restoring into a running server](design/backup/incremental-backup-and-restore.md)
+- [Snapshots, backup and import](design/backup/snapshots-and-backup.md)
+
+## design/client
+
+- [Keeping the cache across handoffs](design/client/client-cache-revalidation.md)
+- [The client's cache](design/client/client-cache.md)
+- [What a revoked client may still do](design/client/client-fencing.md)
+- [What one client can make the server hold](design/client/client-limits.md)
+- [The clients' time for each message](design/client/client-message-cost.md)
+- [Speed of the client library](design/client/client-performance.md)
+- [Review of the client cache, range delegations and the delegation table](design/client/client-review.md)
+- [Unstable writes in the client](design/client/client-unstable-writes.md)
+- [Updates of cold data](design/client/cold-updates.md)
+- [Lock-and-read and write-and-unlock](design/client/combined-calls.md)
+- [Deadlock detection](design/client/deadlock-detection.md)
+- [Calls that take effect once](design/client/exactly-once.md)
+- [A failed call has no later effect](design/client/failed-calls.md)
+- [C API and Python package](design/client/language-bindings.md)
+- [36,000 clients that start within 3 s](design/client/mass-start.md)
+- [Scans, and jobs that visit many small files](design/client/scan-windows.md)
+- [One barrier between a lock and the writes that it guards](design/client/write-barrier.md)
+
+## design/cluster
+
+- [A clerk's first use of a volume](design/cluster/first-use-of-a-volume.md)
+- [Shared client rules must fail closed](design/cluster/shared-rules.md)
+- [Volumes](design/cluster/volumes.md)
+
+## design/mount
+
+- [Finding and ending a wait](design/mount/finding-a-hang.md)
+- [Bulk tools through the mount](design/mount/mount-bulk-tools.md)
+- [What the FUSE mount caches](design/mount/mount-caching.md)
+- [Which kernel copies a mount must refresh](design/mount/mount-change-reports.md)
+- [Dispatching FUSE requests](design/mount/mount-dispatch.md)
+- [One thread for the mount](design/mount/mount-event-loop.md)
+- [The kernel's copy of a file's size](design/mount/mount-file-size.md)
+- [Shared mappings through the FUSE mount](design/mount/mount-mmap.md)
+- [An independent review of the mount](design/mount/mount-review.md)
+- [Waking the mount's callers](design/mount/mount-wakeups.md)
+- [Names that another client changes meanwhile](design/mount/name-races.md)
+- [Opening a file with its lookup](design/mount/open-with-lookup.md)
+- [One slow file and the rest of the mount](design/mount/slow-files.md)
+
+## design/replication
+
+- [Stalls that were longer than a failover](design/replication/failover-stalls.md)
+- [Repairing a snapshot history](design/replication/history-repair.md)
+- [How clients learn a group's members](design/replication/member-discovery.md)
+- [What limits a group between machines](design/replication/replication-data-path.md)
+- [Replicas whose log has forked](design/replication/replication-divergence.md)
+- [Replication: who commits, who may take over](design/replication/replication-protocol.md)
+- [Failover time, standby loss and the cost of replication](design/replication/replication-timing.md)
+- [Upgrading a group while it serves](design/replication/rolling-upgrade.md)
+- [From one server to a group](design/replication/single-server-to-group.md)
+- [One slow member](design/replication/slow-member.md)
+
+## design/server
+
+- [Bounding the memory of connections](design/server/connection-memory.md)
+- [Event loop: epoll or io_uring](design/server/event-loop.md)
+- [The heap reserve](design/server/heap-reserve.md)
+- [Event loops that lose their CPU](design/server/loop-takeover.md)
+- [A close on a network that is too slow for it](design/server/network-congestion.md)
+- [Bounding the work of one request](design/server/request-cost.md)
+- [The server's time for each message](design/server/server-message-cost.md)
+- [The server against a bare echo](design/server/server-roofline.md)
+- [The handoff's tail is CPU scheduling](design/server/storm-latency.md)
+- [Which scheduling heuristics still pay](design/server/transport-scheduling.md)
+
+## design/state
+
+- [Getting a recall to a live holder](design/state/callback-delivery.md)
+- [Which clients the server keeps](design/state/client-retention.md)
+- [The client's protocol state](design/state/client-state.md)
+- [Who gets a delegation](design/state/delegation-eligibility.md)
+- [Directory leases](design/state/directory-leases.md)
+- [The handoff in the callback's reply](design/state/handoff-in-the-reply.md)
+- [What the Linux client does with a write delegation](design/state/kernel-client.md)
+- [The messages after a handoff](design/state/later-visits.md)
+- [Fair blocking locks over a polling protocol](design/state/lock-fairness.md)
+- [Lock table](design/state/lock-table.md)
+- [Parking a conflicting request, or answering NFS4ERR_DELAY](design/state/parking.md)
+- [Per-file grace and what is recorded](design/state/per-file-grace.md)
+- [Releasing a killed program's locks](design/state/proof-of-death.md)
+- [The protocol core: threads, waiting and time](design/state/protocol-core.md)
+- [Range delegations](design/state/range-delegations.md)
+- [What authorizes a reclaim](design/state/reclaim-authorization.md)
+- [When to delegate a file again](design/state/redelegation.md)
+- [Opening a name that is being replaced](design/state/replaced-files.md)
+- [Per-file mutexes or sharded ownership](design/state/state-ownership.md)
+- [A log position names one state](design/state/unique-positions.md)
+- [One lease for the whole call](design/state/wait-bound.md)
+- [Taking the log's sync out of the handoff](design/state/wildcard-records.md)
+
+## design/storage
+
+- [The block store](design/storage/block-store.md)
+- [Commit latency while checkpoints run](design/storage/checkpoint-latency.md)
+- [The rate of locked durable updates](design/storage/durable-update-rate.md)
+- [One log with group commit](design/storage/group-commit-log.md)
+- [A log that grows with the store](design/storage/log-growth.md)
+- [Nearly full disks, and file systems without non-blocking reads](design/storage/nearly-full-disks-and-zfs.md)
+- [The store during the storm](design/storage/peaks-of-load.md)
+- [A year of snapshots](design/storage/snapshot-history.md)
+- [Review of the block store](design/storage/store-review.md)
+- [Who waits when the server is overloaded](design/storage/write-priority.md)
+- [Writes that outrun the data files](design/storage/write-throttling.md)
+
+## design/testing
+
+- [Differential test against a local file system](design/testing/differential-test.md)
+- [What the history checker records](design/testing/history-checker.md)
+- [Keeping the load generator out of the figures](design/testing/load-generator.md)
+- [Model checking](design/testing/model-checking.md)
+- [Layers in the server and client cores](design/testing/module-layout.md)
+- [Mutation check of the simulator](design/testing/mutation-check.md)
+- [A model test of the manual's procedures](design/testing/procedure-model.md)
+- [Independent check of the promises](design/testing/promise-check.md)
+- [A close in which desktops read their records](design/testing/record-workload.md)
+- [Deterministic simulation](design/testing/simulation.md)
+
+## measurements
+
+- [Baseline](measurements/baseline.md)
+- [The checks of 0.4.0, and what its fixes cost (10.2, 10.4)](measurements/checks-of-release-0-4-0.md)
+- [The close at the real rate, on separate machines](measurements/close-across-machines.md)
+- [The close after the correctness fixes](measurements/close-after-correctness-fixes.md)
+- [The close of 0.3.0 against earlier versions](measurements/close-measurements.md)
+- [The failover bounds are not shown at full load (7.14): not fixed](measurements/failover-bounds-at-full-load.md)
+- [The three failures at full size](measurements/failures-at-full-size.md)
+- [The close at ten times the size](measurements/ten-times-close.md)
+
+## bugs/access
+
+- [Four gaps in the checks of certificates](bugs/access/certificate-check-gaps.md)
+- [A client evicted a kernel client by its owner string](bugs/access/eviction-by-owner-string.md)
+- [A forbidden primary group became group 65534](bugs/access/forbidden-group-became-nogroup.md)
+- [Without TLS, a client still displaced a kernel client that held locks (9.5)](bugs/access/lock-holder-displaced-without-tls.md)
+- [A client with a new certificate subject got a permanent error during grace](bugs/access/new-certificate-was-refused-during-grace.md)
+- [One host used all client IDs, or all memory for their reply caches](bugs/access/one-host-used-all-client-ids.md)
+- [A rule with paths cost links times depth for each request (9.3)](bugs/access/path-rules-cost-links-times-depth.md)
+- [A reconnection never ended after `setuid`](bugs/access/reconnection-after-setuid.md)
+- [A relative `unix:` path started at the working directory (9.15)](bugs/access/relative-unix-socket-path.md)
+- [Revoking an authority outside `tls_ca` had no effect (9.8)](bugs/access/revoked-unlisted-authority.md)
+- [An outage of the user database kept local users from reconnecting (9.12)](bugs/access/user-database-outage-blocked-reconnection.md)
+
+## bugs/admin
+
+- [A crash loses the last audit events (9.10)](bugs/admin/audit-events-lost-in-a-crash.md)
+- [Refused reclaims filled the disk, and a full audit queue hid removals](bugs/admin/audit-log-floods.md)
+- [`mount --daemon` with a closed standard input never reconnected](bugs/admin/daemon-with-closed-input.md)
+- [`revoke --pid` missed the `flock` of an exited thread (4.22)](bugs/admin/flock-named-after-a-thread.md)
+- [Health was ok on a stalled disk](bugs/admin/health-ignores-stalled-disk.md)
+- [`admin locks` named the holder's parent (6.15)](bugs/admin/lock-named-after-the-parent.md)
+- [The monitor buffered any request, and six slow peers blocked it](bugs/admin/monitor-requests-without-bounds.md)
+
+## bugs/backup
+
+- [`accept-partial-restore` missed a file's third link (6.40)](bugs/backup/accept-partial-restore-missed-a-link.md)
+- [A backup during the migration saved data as a hole](bugs/backup/backup-during-migration.md)
+- [A backup kept a restarting server down](bugs/backup/backup-keeps-server-down.md)
+- [A stopped standby's backup replaced a newer one](bugs/backup/backup-of-stopped-member.md)
+- [A backup after a restart lacked visible unstable writes](bugs/backup/backup-precedes-resends.md)
+- [Six slow backups blocked all administration](bugs/backup/backups-block-administration.md)
+- [A long chain exceeded the descriptor limit](bugs/backup/backups-exceed-descriptor-limit.md)
+- [`check --skip-data` passed without a readable index (6.12)](bugs/backup/check-skipped-an-unreadable-index.md)
+- [A slow full backup replaced the base of a newer increment](bugs/backup/concurrent-backups.md)
+- [Backups and snapshots hid that a file was partly restored](bugs/backup/copies-of-partly-restored-files.md)
+- [One flipped bit in a backup restored nothing](bugs/backup/damaged-backup-frame.md)
+- [A flipped bit in a backup's header or rows restored nothing (6.10)](bugs/backup/damaged-backup-row.md)
+- [A damaged frame stalled a live restore](bugs/backup/damaged-frame-stalls-restore.md)
+- [One damaged history prevented the restore of a whole snapshot (5.11)](bugs/backup/damaged-history-prevented-restore.md)
+- [A damaged index root stalled backups and exports for hours (6.24)](bugs/backup/damaged-index-stalled-backup.md)
+- [A restore overwrote a file from a source that lacked some of its blocks (6.17)](bugs/backup/damaged-source-overwrote-file.md)
+- [Commands of 0.3.0 reported success for a partly restored file (6.38)](bugs/backup/earlier-commands-ignored-restore-marks.md)
+- [`export` could not write paths over PATH_MAX (6.36)](bugs/backup/export-of-long-paths.md)
+- [An export hid that a file was partly restored](bugs/backup/export-of-partly-restored-file.md)
+- [`export` dropped a damaged file's intact blocks](bugs/backup/export-stops-at-damage.md)
+- [A failed restore of format 1 left a usable empty directory](bugs/backup/failed-version-1-restore.md)
+- [An import linked unrelated files](bugs/backup/import-links-reused-inode.md)
+- [`import --overwrite` replaced a locked file](bugs/backup/import-overwrites-locked-file.md)
+- [An import split a hard link silently](bugs/backup/import-splits-changed-link.md)
+- [Increments and replicas continued an unverified history (6.7)](bugs/backup/increment-on-absent-or-rolled-back-chain.md)
+- [An increment succeeded on a base that cannot restore](bugs/backup/increment-on-unusable-base.md)
+- [Readers saw an interrupted restore (6.8)](bugs/backup/interrupted-restore-was-readable.md)
+- [Messages entered backups](bugs/backup/log-lines-in-backups.md)
+- [A newer backup of 0.1.0 was ignored](bugs/backup/newest-version-1-backup-ignored.md)
+- [`export`, `backup` and `check` needed a writable directory, and converted 0.2.0 (5.17, 5.21)](bugs/backup/offline-commands-wrote-to-directory.md)
+- [A killed backup left its partial file](bugs/backup/partial-backup-files.md)
+- [A locking reader saw a half-restored file](bugs/backup/partly-restored-files.md)
+- [A repeated import split a hard link](bugs/backup/repeated-import-splits-links.md)
+- [A restore that filled the disk left many files partly restored (6.37)](bugs/backup/restore-filled-the-disk.md)
+- [A live restore overwrote a renamed file](bugs/backup/restore-follows-renames.md)
+- [A restore from a backup left no audit event](bugs/backup/restore-from-backup-was-not-audited.md)
+- [`restore --skip-volumes` restored nothing](bugs/backup/restore-ignores-skip-volumes.md)
+- [A restored file still gave EIO](bugs/backup/restore-leaves-damaged-holes.md)
+- [A restore left two links as two files](bugs/backup/restore-leaves-links-split.md)
+- [A repeated restore left directories private to root](bugs/backup/restore-leaves-private-parents.md)
+- [A restore misjudged the space that it needs (6.39)](bugs/backup/restore-misjudged-its-space.md)
+- [A restore on a full disk destroyed files](bugs/backup/restore-on-full-disk.md)
+- [A restore created files that no client can reach](bugs/backup/restore-outside-volume.md)
+- [Lost blocks were restored as zeros](bugs/backup/restored-damage-as-zeros.md)
+- [A restored file gave EIO once it grew (6.9)](bugs/backup/restored-file-failed-past-its-end.md)
+- [A 0.3.0 server gave a restored store no grace period (6.5)](bugs/backup/restored-store-served-by-0.3.0.md)
+- [Two clients held one lock after a whole restore](bugs/backup/restored-store-without-grace.md)
+- [`export --salvage` exited with 0 after it dropped writes (6.34)](bugs/backup/salvage-exited-with-zero.md)
+- [A chain in one pipe restored only its first backup](bugs/backup/several-backups-in-one-pipe.md)
+- [A snapshot's backup replaced the base of newer increments (6.35)](bugs/backup/snapshot-backup-replaced-base.md)
+- [A huge sparse file prevented a restore](bugs/backup/sparse-file-exceeds-spool.md)
+- [A standby's backup did not wait for resent writes (6.13)](bugs/backup/standby-backup-preceded-resends.md)
+- [A terminated restore began to overwrite files](bugs/backup/terminated-restore-continues.md)
+- [Text after a backup prevented its restore](bugs/backup/trailing-text-prevents-restore.md)
+- [An empty store's backup replaced a backup of 0.1.0](bugs/backup/version-1-backup-replaced.md)
+
+## bugs/client
+
+- [The cache kept bytes past the end of a file (11.12)](bugs/client/cache-keeps-hole-of-undone-write.md)
+- [A C++ program of 0.3.0 loaded the changed library and crashed (11.10)](bugs/client/cpp-symbol-version.md)
+- [No deadlock report beside a timer thread (4.13)](bugs/client/deadlock-beside-a-timer-thread.md)
+- [A deadlock was reported although a timer would unlock](bugs/client/deadlock-with-library-timer.md)
+- [A DNS outage outlasted connect_timeout, and lost locks (11.3, 11.8)](bugs/client/dns-outage.md)
+- [Changes that landed after their lock was lost](bugs/client/fence-pending-changes.md)
+- [Local grants after a revocation (2.18): no fix exists](bugs/client/grants-without-a-valid-clock.md)
+- [A library client waited for its own lease after a change of address](bugs/client/library-client-waited-after-address-change.md)
+- [A timeout released an acknowledged lock](bugs/client/lock-undo-at-the-grant.md)
+- [A client that had lost nothing was fenced](bugs/client/needless-fencing.md)
+- [A resend replaced a later stable write](bugs/client/overlapping-unstable-writes.md)
+- [Overlapping `lock_and_read` calls used quadratic memory and time (4.27)](bugs/client/pipelined-locks-kept-their-undos.md)
+- [Python's `File.close` released locks before other threads' writes](bugs/client/python-close-and-other-threads.md)
+- [Python's finalizers left freed handles](bugs/client/python-finalizers.md)
+- [Ctrl-C did not end `File.lock`](bugs/client/python-interrupt-behind-unlock.md)
+- [Queued lock calls exceed what a handoff may transfer (9.11)](bugs/client/queued-locks-exceed-the-transfer-limit.md)
+- [A reconnection aborted a process at its thread limit](bugs/client/reconnection-at-thread-limit.md)
+- [`shut_down` waited for a lease, or for ever](bugs/client/shutdown-without-progress.md)
+- [Each stalled connection was replaced later than the previous one](bugs/client/silence-timeout-growth.md)
+- [A host name's second address was never tried (11.1)](bugs/client/silent-first-address.md)
+- [A call that timed out can have had an effect (1.12): no fix exists](bugs/client/timeout-with-unknown-outcome.md)
+- [Two changes that the barrier did not track](bugs/client/untracked-changes.md)
+- [`write_and_unlock_async` released the owner's next lock](bugs/client/write-and-unlock-order.md)
+
+## bugs/cluster
+
+- [Deadlocks were not detected without a session at the root group](bugs/cluster/cluster-deadlock-without-root-session.md)
+- [Members with IPv4 and IPv6 addresses were unreachable through referrals](bugs/cluster/cluster-dual-stack-referrals.md)
+- [A refused `add-volume` blocked its parent path](bugs/cluster/cluster-failed-add-volume.md)
+- [A client found a moved group after its grace period](bugs/cluster/cluster-late-address-refresh.md)
+- [Mounting a failed group's volume ignored `connect_timeout`](bugs/cluster/cluster-mount-connect-timeout.md)
+- [A client never found the moved group of a nested volume](bugs/cluster/cluster-nested-volume-address-refresh.md)
+- [`recall` reported success for other groups' files](bugs/cluster/cluster-recall-outside-volumes.md)
+- [One refused session disabled a group in a running client](bugs/cluster/cluster-refused-session.md)
+- [A restored root group lacked a later volume](bugs/cluster/cluster-restored-root-lacks-volume.md)
+- [A client took another group's server for its own](bugs/cluster/cluster-reused-address.md)
+- [A stale referral led to another group (8.10, fixed)](bugs/cluster/cluster-stale-referral.md)
+- [`cluster status` trusted any server at a monitor address](bugs/cluster/cluster-status-wrong-monitor.md)
+- [Certificates for host names failed on referrals](bugs/cluster/cluster-tls-host-names.md)
+- [One unresolvable member name blocked all referrals](bugs/cluster/cluster-unresolvable-member.md)
+- [A path reached another volume after the loss of etcd's data](bugs/cluster/cluster-volume-id-reuse.md)
+- [A volume's parent could be renamed on its own group](bugs/cluster/cluster-volume-parent-rename.md)
+- [Other groups refused the server's own mount (7.4)](bugs/cluster/host-mount-refused-by-other-groups.md)
+- [One group's outage stalls the others (8.8, open)](bugs/cluster/one-outage-stalls-other-groups.md)
+- [A parent's mode did not protect a volume (9.6)](bugs/cluster/parent-mode-did-not-protect-a-volume.md)
+- [A reload returned before another server had its rules](bugs/cluster/reload-preceded-the-copy-of-its-rules.md)
+- [A replaced primary edited the volume map (8.11, fixed)](bugs/cluster/replaced-primary-edited-the-volume-map.md)
+- [A restore recreated a volume's root as a plain directory (6.41)](bugs/cluster/restored-volume-root-was-a-plain-directory.md)
+
+## bugs/mount
+
+- [Calls that succeeded on a fenced descriptor](bugs/mount/calls-on-fenced-descriptors.md)
+- [A list of changed files preceded their reopen](bugs/mount/change-list-preceded-a-reopen.md)
+- [A sharer's child overtook the scan of /proc](bugs/mount/child-overtook-the-fence-scan.md)
+- [A child without the lock's descriptor passed the mount's fence](bugs/mount/child-without-descriptor-passed-the-fence.md)
+- [Checks of a close after ENOSPC (1.8) and of a refused downgrade (2.7)](bugs/mount/close-after-enospc-and-refused-downgrade.md)
+- [A revoked holder closed without an error](bugs/mount/close-after-revocation.md)
+- [A `close` during another thread's lock wait](bugs/mount/close-during-a-lock-wait.md)
+- [A close during a lock wait left its process unfenced (4.23)](bugs/mount/close-during-a-wait-ended-the-fence.md)
+- [Any close outside the PID namespace ended the fence](bugs/mount/close-outside-the-pid-namespace-ended-the-fence.md)
+- [A close or unlock succeeded without its commit](bugs/mount/close-without-commit.md)
+- [A live directory looked empty after an `rmdir` race](bugs/mount/dead-inode-of-a-live-directory.md)
+- [`EDEADLK` although a child could unlock a shared description (4.8)](bugs/mount/deadlock-with-a-shared-description.md)
+- [`EDEADLK` although a child would release the lock](bugs/mount/deadlock-with-inherited-lock.md)
+- [A deferred truncating open passed the fence](bugs/mount/deferred-truncating-open-passed-the-fence.md)
+- [`flock` on a directory excludes only one mount (4.15)](bugs/mount/directory-flock.md)
+- [The manual's command to remove the server's mount hung (11.11)](bugs/mount/documented-unmount-hangs.md)
+- [A listing never ended while its program renamed the entries](bugs/mount/endless-listing.md)
+- [`ESTALE` for a path through a directory that another client had moved](bugs/mount/estale-after-a-directory-move.md)
+- [A rename gave `ESTALE` while another client moved its target (4.25)](bugs/mount/estale-from-a-rename-over-a-moved-directory.md)
+- [`ESTALE` from `chmod`, `truncate` and `utimensat`](bugs/mount/estale-from-calls-by-path.md)
+- [A lock stayed held after its revalidation had failed (4.9)](bugs/mount/failed-revalidation-kept-its-lock.md)
+- [A killed process could not exit during an outage (4.6)](bugs/mount/fatal-signals-during-an-outage.md)
+- [`fchmod` passed through a fenced descriptor](bugs/mount/fchmod-by-a-process-without-a-lock.md)
+- [The `first_lock` of a second open waited under another owner](bugs/mount/first-lock-of-redundant-open.md)
+- [A mount's first size refresh needed the root directory's lock (4.20)](bugs/mount/first-size-refresh-needed-the-root-lock.md)
+- [`flock -n` blocked, and ignored signals](bugs/mount/flock-second-open.md)
+- [`getcwd` failed after a `mkdir` of a moved directory](bugs/mount/getcwd-after-a-directory-move.md)
+- [`getcwd` failed after a repeated `mkdir` of a moved directory (4.19)](bugs/mount/getcwd-after-a-repeated-mkdir.md)
+- [The server's own mount lost its locks at a failover](bugs/mount/host-mount-lost-its-locks-at-a-failover.md)
+- [A name stayed absent after another client had created it](bugs/mount/kernel-entry-timeouts.md)
+- [`link` gave `ENOENT` for an existing file (4.24)](bugs/mount/link-count-of-zero.md)
+- [A link onto an existing lock file waited 10 s (4.26)](bugs/mount/link-onto-a-lock-file-stalled.md)
+- [A `link` blocked the mount's root directory for 10 s](bugs/mount/link-waited-for-a-size-refresh.md)
+- [A listing omitted a symbolic link that was being replaced](bugs/mount/listing-omits-replaced-link.md)
+- [A lock outlived the last `File`](bugs/mount/lock-after-last-close.md)
+- [A lock call failed after `umount -l`, but the lock stayed](bugs/mount/lock-after-lazy-unmount.md)
+- [A lock call failed with `EBADF`, but its lock stayed (4.16)](bugs/mount/lock-wait-on-a-closed-descriptor.md)
+- [An append was taken for RWF_NOAPPEND](bugs/mount/mount-append-after-a-preempted-write.md)
+- [Large appends of unknown size interleaved](bugs/mount/mount-appends-of-unknown-size.md)
+- [A close from another PID namespace skipped the write-back](bugs/mount/mount-close-from-another-pid-namespace.md)
+- [Differences between a mount and a local disk (4.14)](bugs/mount/mount-differences-from-a-local-disk.md)
+- [The kernel kept an old size and mode beside a local writer](bugs/mount/mount-discarded-attributes.md)
+- [A mount that was killed with its watchdog never exited](bugs/mount/mount-killed-during-size-refresh.md)
+- [A late reply restored an old size](bugs/mount/mount-late-reply-restores-size.md)
+- [A lock waited behind a growing backlog of size updates](bugs/mount/mount-lock-behind-a-backlog-of-updates.md)
+- [A grant during a truncation or fallocate left a stale size](bugs/mount/mount-lock-during-a-resize.md)
+- [A lock on a mount waits for another group's outage (8.12): not fixed](bugs/mount/mount-lock-waits-for-another-group.md)
+- [`munmap` discarded refused stores without an error](bugs/mount/mount-munmap-discarded-refused-stores.md)
+- [Writes with unknown flags](bugs/mount/mount-noappend-with-unknown-flags.md)
+- [Pages outlived a partition or a restart](bugs/mount/mount-pages-while-cut-off.md)
+- [Pages stayed cached without a watch (3.5)](bugs/mount/mount-pages-without-a-watch.md)
+- [A read into a mapping was lost](bugs/mount/mount-read-into-mapping.md)
+- [A read missed a refused store](bugs/mount/mount-read-missed-a-refused-store.md)
+- [Refused stores were discarded silently, or sent too late (3.3)](bugs/mount/mount-refused-stores.md)
+- [A mount repeated a truncating open](bugs/mount/mount-repeated-a-truncating-open.md)
+- [A mount reported a grant that had been revoked (1.21)](bugs/mount/mount-reports-revoked-grant.md)
+- [The request loop waited for its caller's memory](bugs/mount/mount-request-loop-reads-memory.md)
+- [The resend of a refused store undid a later write](bugs/mount/mount-resend-overtook-a-write.md)
+- [One blocked write delayed the locks of other files](bugs/mount/mount-shared-barrier-queues.md)
+- [A size refresh delayed the locks of other groups](bugs/mount/mount-size-refresh-delays-other-groups.md)
+- [SQLite reports a malformed database after a revocation (3.13)](bugs/mount/mount-sqlite-malformed-after-revocation.md)
+- [SQLite in WAL mode died of SIGBUS after a revocation](bugs/mount/mount-sqlite-sigbus-after-revocation.md)
+- [Copies ended at a stale size](bugs/mount/mount-stale-size-without-a-lock.md)
+- [An unlock skipped the stores of unrelated processes](bugs/mount/mount-stores-of-unrelated-processes.md)
+- [`syncfs` commits nothing](bugs/mount/mount-syncfs.md)
+- [A hard link hid a WAL database](bugs/mount/mount-wal-hard-link.md)
+- [SQLite trusted the WAL index of a dead mount](bugs/mount/mount-wal-index-of-dead-mount.md)
+- [A write-back undid a truncating open](bugs/mount/mount-write-back-after-truncating-open.md)
+- [A revoked store failed a new descriptor's close](bugs/mount/mount-write-back-error-after-revocation.md)
+- [A write-back replaced another client's record with zeros](bugs/mount/mount-write-back-of-kernel-zeros.md)
+- [Mounts that wrote back one file waited for each other](bugs/mount/mount-write-backs-waited-for-each-other.md)
+- [The reuse of an OFD lock's owner ID did not reproduce](bugs/mount/ofd-owner-reuse.md)
+- [Opens stall beside repeated fallocate and truncation (3.29): not fixed](bugs/mount/open-stalls-beside-fallocate.md)
+- [An open with a zero timeout waited without a bound](bugs/mount/open-without-a-wait.md)
+- [An orphan of a lock holder passed the mount's fence](bugs/mount/orphan-passed-the-fence.md)
+- [`revoke --pid` could deadlock with an execve (9.16)](bugs/mount/process-revocation-blocked-execve.md)
+- [`revoke --pid` delayed every unlock of the mount](bugs/mount/process-revocation-delayed-all-unlocks.md)
+- [A remount fenced a process that had no lock](bugs/mount/remount-fenced-a-process-without-a-lock.md)
+- [A removal emptied the descriptors of a moved directory (4.4)](bugs/mount/removal-of-a-moved-directory.md)
+- [A restarted mount had no fence](bugs/mount/restarted-mount-had-no-fence.md)
+- [`revoke --pid` left ways to write](bugs/mount/revoked-process-dependents.md)
+- [A reader saw a revoked process's stores](bugs/mount/revoked-stores-in-a-shared-page.md)
+- [A sharer with a second descriptor passed the fence](bugs/mount/sharer-with-a-second-descriptor-passed-the-fence.md)
+- [SIGINT left an unused mount in place](bugs/mount/sigint-left-an-unused-mount.md)
+- [Squashed root passed a private directory through the mount's cache](bugs/mount/squashed-root-used-cached-names.md)
+- [An `unlink` behind a new write blocked its directory](bugs/mount/unlink-behind-a-new-write.md)
+- [A detached mount unmounted its successor](bugs/mount/unmount-of-a-successor.md)
+- [A link and a volume's first lookup blocked their directory (4.10)](bugs/mount/waits-under-a-directory-lock.md)
+- [Writes were acknowledged after a writeback error](bugs/mount/writeback-error-was-delayed.md)
+
+## bugs/replication
+
+- [Copied directories formed a group (7.2, partly open)](bugs/replication/copied-directories-formed-a-group.md)
+- [A damaged last copy was erased](bugs/replication/damaged-last-copy-was-erased.md)
+- [An earlier version rejoined an upgraded group](bugs/replication/earlier-version-rejoined-an-upgraded-group.md)
+- [An empty member of 0.3.0 stops a half-upgraded pair (7.24, open, not attempted)](bugs/replication/empty-earlier-member-stops-a-pair.md)
+- [A member that a snapshot had filled never caught up (5.24)](bugs/replication/full-member-never-caught-up.md)
+- [A standby with a full disk ignored SIGTERM and never rejoined (5.23)](bugs/replication/full-standby-spun.md)
+- [Standbys that filled before the primary stopped the group (5.22)](bugs/replication/full-standbys-stopped-group.md)
+- [An in-sync copy lacked acknowledged writes](bugs/replication/in-sync-copy-lacked-writes.md)
+- [The last surviving copy granted a held lock (7.20, fixed)](bugs/replication/last-copy-granted-a-held-lock.md)
+- [A member bound its loopback alias (7.15, fixed)](bugs/replication/member-bound-its-loopback-alias.md)
+- [No takeover just after a complete snapshot (7.25, open, not attempted)](bugs/replication/no-takeover-after-a-complete-snapshot.md)
+- [Old disk images elected each other](bugs/replication/old-disk-images-elected-each-other.md)
+- [A pair's snapshot destroyed the second copy first](bugs/replication/pair-snapshot-destroyed-the-second-copy.md)
+- [A primary that lost large packets stayed](bugs/replication/primary-that-lost-large-packets-stayed.md)
+- [A primary without etcd kept a stalled standby (7.23, fixed)](bugs/replication/primary-without-etcd-kept-a-stalled-standby.md)
+- [A primary that had never reached etcd neither replied nor handed over (7.19, fixed)](bugs/replication/primary-without-etcd-never-replied.md)
+- [A read failed although other members had the block](bugs/replication/read-error-despite-intact-replicas.md)
+- [Removing a member stopped the group](bugs/replication/removing-a-member-stopped-the-group.md)
+- [A replaced primary answered administration commands](bugs/replication/replaced-primary-answered-commands.md)
+- [Returning members served beside the last copy](bugs/replication/returning-members-served-beside-the-last-copy.md)
+- [A rewind hid the earlier log (7.12, fixed)](bugs/replication/rewind-hid-the-earlier-log.md)
+- [A primary handed over when readers saturated its link](bugs/replication/saturated-primary-handed-over.md)
+- [A shortened primary lease gave two primaries](bugs/replication/shortened-primary-lease-gave-two-primaries.md)
+- [Damage in a snapshot was copied to a new member](bugs/replication/snapshot-damage-was-copied.md)
+- [A snapshot needed more space than the data](bugs/replication/snapshot-needed-more-space-than-the-data.md)
+- [A snapshot overwrote the only in-sync standby (7.17, fixed)](bugs/replication/snapshot-overwrote-the-only-in-sync-standby.md)
+- [A primary with a stalled block pool stayed](bugs/replication/stalled-block-pool-kept-its-primary.md)
+- [A standby trusted a primary without its lease (7.13)](bugs/replication/standby-trusted-a-primary-without-its-lease.md)
+- [A standby with an equal disk deadlocked](bugs/replication/standby-with-an-equal-disk-deadlocked.md)
+- [A primary with one starved standby does not hand over (7.21, open, attempt failed)](bugs/replication/starved-only-standby-gets-no-handover.md)
+- [A switchover excludes the last member of 0.3.0 (7.22, open, attempt failed)](bugs/replication/switchover-excludes-the-earlier-primary.md)
+- [A switchover waited for a stalled block pool (7.18, fixed)](bugs/replication/switchover-waited-for-a-stalled-pool.md)
+- [An unreadable log blocked a catch-up (7.16, fixed)](bugs/replication/unreadable-log-blocked-catch-up.md)
+
+## bugs/server
+
+- [A blocked standard error or user database stopped all service](bugs/server/event-loops-blocked-on-log-and-user-database.md)
+
+## bugs/state
+
+- [Files waited a lease for a clerk that never opened them (2.14)](bugs/state/absent-clerk-blocks-unrelated-files.md)
+- [A cancelled lock stopped delegation, and polling found no dead holder (2.15)](bugs/state/cancelled-lock-and-polling-waits.md)
+- [An open truncated the file that it had created before a restart (11.9)](bugs/state/creating-open-truncates-after-restart.md)
+- [A killed waiter's request revoked a silent holder (2.10)](bugs/state/dead-waiter-revokes-holder.md)
+- [A kernel client's local lock left it unfenced (9.18)](bugs/state/delegated-kernel-lock-was-not-fenced.md)
+- [A client was revoked while its reclaim waited for the server's disk (2.9)](bugs/state/disk-stall-during-reclaim.md)
+- [An exclusive creation created its file twice (11.6)](bugs/state/exclusive-creation-runs-twice.md)
+- [A handoff lost a reader's locks after a revocation (11.13)](bugs/state/handoff-keeps-ranges-without-access.md)
+- [One host's opens and locks exhausted the server's memory (9.3)](bugs/state/host-state-exhausted-memory.md)
+- [A crash during a kernel client's downgrade lost a lock (2.8)](bugs/state/kernel-downgrade-lost-reply.md)
+- [On a kernel client, a lock guards only its own file (9.22)](bugs/state/kernel-lock-guards-only-its-file.md)
+- [A kernel client reclaimed a revoked lock (2.3)](bugs/state/kernel-reclaim-of-revoked-lock.md)
+- [A kernel client's pending rename outlives its lock (9.24)](bugs/state/kernel-rename-survives-revocation.md)
+- [A kernel client's old write landed after its lock had passed on (2.2)](bugs/state/kernel-write-after-lost-lock.md)
+- [Any new lock on a kernel client ended its resend window (2.2)](bugs/state/kernel-write-resent-after-another-lock.md)
+- [A killed program's direct write overwrote the next holder's data (9.23)](bugs/state/killed-kernel-write-was-retried.md)
+- [A killed `rm` got a silent holder revoked](bugs/state/killed-removal-revokes-holder.md)
+- [Leases ran out while the server read no renewals (2.6)](bugs/state/lease-expiry-on-busy-server.md)
+- [A lock request was never sent](bugs/state/lock-held-back-for-a-delegation.md)
+- [A kernel client with parked writes survived its revocation (9.20)](bugs/state/parked-kernel-writes-survived-revocation.md)
+- [One file's waiters delayed other files (2.13)](bugs/state/parked-requests-delay-other-files.md)
+- [A parked write was applied after `admin revoke` had returned (11.5)](bugs/state/parked-write-after-revocation.md)
+- [Building every path exhausted the memory](bugs/state/paths-exhausted-memory.md)
+- [A read delegation was granted over an exclusive lock (2.11)](bugs/state/read-delegation-over-lock.md)
+- [A refusal at a limit cost a client all its locks (2.7)](bugs/state/refused-downgrade-loses-locks.md)
+- [A kernel client's lock stayed after a refused unlock (9.17)](bugs/state/refused-unlock-kept-a-kernel-lock.md)
+- [A repeated `fchmod` undid another client's later one (4.21)](bugs/state/repeated-chmod-after-a-crash.md)
+- [The resend window refused the writes of new opens (9.19)](bugs/state/resend-window-refused-new-opens.md)
+- [A restart undid a revocation (2.1)](bugs/state/revocation-undone-by-restart.md)
+- [Two holders after a shorter lease and two restarts (2.4)](bugs/state/shortened-lease-overlap.md)
+- [Two ways to truncate had the wrong checks (2.12)](bugs/state/truncation-checks.md)
+- [A crash removed a directory that another client had seen (11.4)](bugs/state/undurable-directory-entry.md)
+- [Starvation and waits of over a lease (2.16, 2.17): not fixed](bugs/state/unfixed-starvation-and-waits.md)
+- [A whole restore left kernel clients unfenced (9.21)](bugs/state/whole-restore-left-kernel-clients-unfenced.md)
+- [A write never returned after a watching mount was revoked (2.5)](bugs/state/write-hang-after-watcher-ends.md)
+
+## bugs/storage
+
+- [A start without the pool's file destroyed files](bugs/storage/absent-pool-file.md)
+- [Two damaged blocks starved the scrub](bugs/storage/damage-starved-the-scrub.md)
+- [Deleting the snapshots did not end a history's damage](bugs/storage/damaged-history-remedy-failed.md)
+- [One failed read leaked a deleted snapshot's space](bugs/storage/deleted-snapshot-kept-space.md)
+- [A file that was deleted during a read outage kept its space (5.20)](bugs/storage/deletion-in-read-outage-kept-space.md)
+- [Index merges stopped a nearly full store](bugs/storage/index-merges-filled-the-disk.md)
+- [Damage to the last frames passed for a torn write](bugs/storage/log-damage-passed-for-torn-write.md)
+- [New files stopped all checkpoints](bugs/storage/metadata-outgrew-the-disk.md)
+- [The migration lost blocks after a minute of read errors](bugs/storage/migration-gave-up-on-read-errors.md)
+- [The migration hid a bad sector](bugs/storage/migration-hid-a-bad-sector.md)
+- [A damaged last frame passed for a torn write after a power loss (5.7)](bugs/storage/power-loss-hid-damaged-frame.md)
+- [Transient read errors destroyed files](bugs/storage/read-errors-destroyed-files.md)
+- [Replayed log data was served unverified](bugs/storage/replayed-log-was-unverified.md)
+- [The reserve did not return after its use](bugs/storage/reserve-never-returned.md)
+- [The released reserve was allocated again before its use](bugs/storage/reserve-was-retaken.md)
+- [A restart lost the pool's latest growth](bugs/storage/restart-lost-free-space.md)
+- [Unused retained records refused writes for good](bugs/storage/retained-records-refused-writes.md)
+- [Small writes to a damaged block were discarded](bugs/storage/small-writes-to-damaged-block.md)
+- [Deleting a snapshot stopped a full store](bugs/storage/snapshot-deletion-filled-the-disk.md)
+- [A new snapshot was archived into a damaged history](bugs/storage/snapshot-joined-damaged-history.md)
+- [Repeated truncations filled the disk](bugs/storage/truncations-filled-the-disk.md)
+- [A changed byte in a data file of 0.1.0 is served (5.13)](bugs/storage/unmigrated-blocks-are-unverified.md)
+- [An upgrade filled the file system of the log](bugs/storage/upgrade-filled-the-log-file-system.md)
+- [An upgrade without its data files deleted them](bugs/storage/upgrade-with-absent-data-files.md)
+- [Sustained scattered updates stall writes (5.14)](bugs/storage/write-stall-under-scattered-updates.md)
+
+## bugs/testing
+
+- [The manual contradicted itself in six places (10.5)](bugs/testing/contradictions-in-the-manual.md)
+- [A test removed a history before any checkpoint referred to it (10.6)](bugs/testing/history-repair-test-race.md)
+- [A test of the load generator depended on the speed of its host (10.6)](bugs/testing/load-test-update-count.md)
+- [The needless election of a slow primary's successor (10.1, fixed)](bugs/testing/needless-election-in-the-group-model.md)
+- [The simulator reported an allowed order of two concurrent writes (11.7)](bugs/testing/oracle-read-across-restart.md)
+- [Review of the checks that were narrowed before 0.3.0 (10.1 to 10.3)](bugs/testing/review-of-narrowed-checks.md)
+- [The SQLite crash test timed out on a busy disk](bugs/testing/sqlite-crash-test-timed-out.md)
+- [The upgrade tests used the current program as the previous one (10.2)](bugs/testing/upgrade-tests-with-real-releases.md)
