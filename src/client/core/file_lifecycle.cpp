@@ -2,11 +2,11 @@
 
 #include <set>
 
-#include "client/authority/delegation.h"
-#include "client/authority/lock_changes.h"
-#include "client/authority/range_delegation.h"
-#include "client/authority/upgrade.h"
 #include "client/data/uncommitted_writes.h"
+#include "client/delegation/delegation.h"
+#include "client/delegation/lock_changes.h"
+#include "client/delegation/range_delegation.h"
+#include "client/delegation/upgrade.h"
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
 #include "client/model/pending_changes.h"

@@ -6,14 +6,14 @@
 
 #include <bit>
 
-#include "client/authority/delegation.h"
-#include "client/authority/lock_changes.h"
 #include "client/core/attribute_conversion.h"
 #include "client/core/combined_calls.h"
 #include "client/core/file_lifecycle.h"
 #include "client/core/namespace_requests.h"
 #include "client/data/read_requests.h"
 #include "client/data/uncommitted_writes.h"
+#include "client/delegation/delegation.h"
+#include "client/delegation/lock_changes.h"
 #include "client/locking/lock_limit.h"
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"

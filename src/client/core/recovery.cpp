@@ -2,15 +2,15 @@
 
 #include <map>
 
-#include "client/authority/delegation.h"
-#include "client/authority/lock_changes.h"
-#include "client/authority/range_delegation.h"
-#include "client/authority/revalidation.h"
 #include "client/core/file_lifecycle.h"
 #include "client/core/open_request.h"
 #include "client/core/reopen_request.h"
 #include "client/data/recovery_resend.h"
 #include "client/data/uncommitted_writes.h"
+#include "client/delegation/delegation.h"
+#include "client/delegation/lock_changes.h"
+#include "client/delegation/range_delegation.h"
+#include "client/delegation/revalidation.h"
 #include "client/model/pending_changes.h"
 #include "client/session/errors.h"
 

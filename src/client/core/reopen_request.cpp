@@ -1,10 +1,10 @@
 #include "client/core/reopen_request.h"
 
-#include "client/authority/delegation.h"
-#include "client/authority/revalidation.h"
 #include "client/core/file_lifecycle.h"
 #include "client/core/open_request.h"
 #include "client/data/uncommitted_writes.h"
+#include "client/delegation/delegation.h"
+#include "client/delegation/revalidation.h"
 #include "client/session/errors.h"
 
 namespace rangefs::client {

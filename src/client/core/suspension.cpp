@@ -1,9 +1,9 @@
 #include "client/core/suspension.h"
 
-#include "client/authority/delegation.h"
-#include "client/authority/handoff.h"
-#include "client/authority/range_delegation.h"
 #include "client/data/uncommitted_writes.h"
+#include "client/delegation/delegation.h"
+#include "client/delegation/handoff.h"
+#include "client/delegation/range_delegation.h"
 
 namespace rangefs::client {
 namespace {

@@ -1,1 +1,1 @@
-rangefs_add_library(client_locking rangefs_client_authority)
+rangefs_add_library(client_locking rangefs_client_delegation)

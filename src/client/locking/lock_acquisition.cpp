@@ -1,10 +1,10 @@
 // The state machine of one lock call.
 
-#include "client/authority/delegation.h"
-#include "client/authority/range_delegation.h"
-#include "client/authority/scan_window.h"
 #include "client/data/record_lease.h"
 #include "client/data/uncommitted_writes.h"
+#include "client/delegation/delegation.h"
+#include "client/delegation/range_delegation.h"
+#include "client/delegation/scan_window.h"
 #include "client/locking/local_wait_report.h"
 #include "client/locking/lock_limit.h"
 #include "client/locking/lock_operation.h"

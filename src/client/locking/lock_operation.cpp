@@ -2,10 +2,10 @@
 
 #include "client/locking/lock_operation.h"
 
-#include "client/authority/delegation.h"
-#include "client/authority/handoff.h"
-#include "client/authority/range_delegation.h"
 #include "client/data/uncommitted_writes.h"
+#include "client/delegation/delegation.h"
+#include "client/delegation/handoff.h"
+#include "client/delegation/range_delegation.h"
 #include "client/model/pending_changes.h"
 
 namespace rangefs::client {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/authority/lock_changes.h"
+#include "client/delegation/lock_changes.h"
 #include "locks/yield_policy.h"
 
 namespace rangefs::client {

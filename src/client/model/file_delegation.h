@@ -14,7 +14,7 @@ struct Handoff {
   std::vector<OwnerId> owners;  ///< Of `args.transfer`.
 };
 
-/// The state of one file's write delegation. Only client/authority changes it.
+/// The state of one file's write delegation. Only client/delegation changes it.
 class FileDelegation {
  public:
   /// True from the grant until the return is answered.
@@ -37,7 +37,7 @@ class FileDelegation {
   [[nodiscard]] bool has_stateid(const nfs::Stateid& stateid) const {
     return (is_held() || unconfirmed_handoff_) && stateid_ == stateid;
   }
-  /// See authority/handoff.h. May be null.
+  /// See delegation/handoff.h. May be null.
   [[nodiscard]] const Handoff* get_unconfirmed_handoff() const {
     return unconfirmed_handoff_.get();
   }

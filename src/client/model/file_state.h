@@ -121,7 +121,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
   FileDelegation delegation;
   RangeState ranges;
   ScanState scans;
-  uint64_t validated_change = 0;  ///< See authority/revalidation.h. 0 if unknown.
+  uint64_t validated_change = 0;  ///< See delegation/revalidation.h. 0 if unknown.
 
   LocalLocks locks;
   absl::btree_map<OwnerId, OwnerState> owners;

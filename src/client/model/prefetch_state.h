@@ -24,7 +24,7 @@ struct Scan {
   uint32_t max_miss_count = 0;  ///< With this many, the rest of the window is requested again.
 };
 
-/// See authority/scan_window.h.
+/// See delegation/scan_window.h.
 struct ScanState {
   [[nodiscard]] bool has_window() const {
     return std::ranges::any_of(scans, [](const Scan& scan) { return scan.window.has_value(); });

@@ -1,10 +1,10 @@
-#include "client/authority/delegation.h"
+#include "client/delegation/delegation.h"
 
-#include "client/authority/delegation_request.h"
-#include "client/authority/lock_changes.h"
-#include "client/authority/lock_transfer.h"
-#include "client/authority/range_grant.h"
-#include "client/authority/revalidation.h"
+#include "client/delegation/delegation_request.h"
+#include "client/delegation/lock_changes.h"
+#include "client/delegation/lock_transfer.h"
+#include "client/delegation/range_grant.h"
+#include "client/delegation/revalidation.h"
 #include "client/session/errors.h"
 #include "wire/range_types.h"
 

@@ -1,10 +1,10 @@
-#include "client/authority/handoff.h"
+#include "client/delegation/handoff.h"
 
-#include "client/authority/delegation.h"
-#include "client/authority/delegation_request.h"
-#include "client/authority/lock_transfer.h"
-#include "client/authority/range_delegation.h"
 #include "client/data/uncommitted_writes.h"
+#include "client/delegation/delegation.h"
+#include "client/delegation/delegation_request.h"
+#include "client/delegation/lock_transfer.h"
+#include "client/delegation/range_delegation.h"
 
 namespace rangefs::client {
 namespace {

@@ -1,4 +1,4 @@
-#include "client/authority/revalidation.h"
+#include "client/delegation/revalidation.h"
 
 #include "wire/range_types.h"
 

@@ -1,4 +1,4 @@
-#include "client/authority/lock_changes.h"
+#include "client/delegation/lock_changes.h"
 
 #include <fmt/core.h>
 

@@ -1,9 +1,9 @@
-#include "client/authority/upgrade.h"
+#include "client/delegation/upgrade.h"
 
-#include "client/authority/delegation.h"
-#include "client/authority/delegation_request.h"
-#include "client/authority/range_delegation.h"
-#include "client/authority/revalidation.h"
+#include "client/delegation/delegation.h"
+#include "client/delegation/delegation_request.h"
+#include "client/delegation/range_delegation.h"
+#include "client/delegation/revalidation.h"
 
 namespace rangefs::client {
 namespace {

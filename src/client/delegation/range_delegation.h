@@ -4,7 +4,7 @@
 // that are outside its delegated bytes. A grant or a return moves locks across that border, so no
 // lock operation of the file is submitted while one is pending.
 
-#include "client/authority/range_grant.h"
+#include "client/delegation/range_grant.h"
 #include "client/model/file_state.h"
 #include "wire/range_types.h"
 

@@ -1,6 +1,6 @@
-#include "client/authority/range_grant.h"
+#include "client/delegation/range_grant.h"
 
-#include "client/authority/revalidation.h"
+#include "client/delegation/revalidation.h"
 #include "client/session/errors.h"
 #include "wire/range_types.h"
 

@@ -1,6 +1,6 @@
-#include "client/authority/lock_transfer.h"
+#include "client/delegation/lock_transfer.h"
 
-#include "client/authority/lock_changes.h"
+#include "client/delegation/lock_changes.h"
 #include "wire/range_types.h"
 
 namespace rangefs::client {

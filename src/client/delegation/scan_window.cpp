@@ -1,11 +1,11 @@
-#include "client/authority/scan_window.h"
+#include "client/delegation/scan_window.h"
 
-#include "client/authority/delegation_request.h"
-#include "client/authority/range_delegation.h"
-#include "client/authority/revalidation.h"
 #include "client/data/read_ahead.h"
 #include "client/data/transfer.h"
 #include "client/data/uncommitted_writes.h"
+#include "client/delegation/delegation_request.h"
+#include "client/delegation/range_delegation.h"
+#include "client/delegation/revalidation.h"
 #include "wire/prefetch_types.h"
 
 namespace rangefs::client {

@@ -1,4 +1,4 @@
-#include "client/authority/delegation_request.h"
+#include "client/delegation/delegation_request.h"
 
 #include "client/data/uncommitted_writes.h"
 

@@ -1,12 +1,12 @@
-#include "client/authority/range_delegation.h"
+#include "client/delegation/range_delegation.h"
 
-#include "client/authority/delegation.h"
-#include "client/authority/delegation_request.h"
-#include "client/authority/lock_transfer.h"
-#include "client/authority/revalidation.h"
 #include "client/data/read_ahead.h"
 #include "client/data/transfer.h"
 #include "client/data/uncommitted_writes.h"
+#include "client/delegation/delegation.h"
+#include "client/delegation/delegation_request.h"
+#include "client/delegation/lock_transfer.h"
+#include "client/delegation/revalidation.h"
 
 namespace rangefs::client {
 namespace {

@@ -1,1 +1,0 @@
-rangefs_add_library(client_authority rangefs_client_data absl::inlined_vector)

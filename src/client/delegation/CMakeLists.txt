@@ -1,0 +1,1 @@
+rangefs_add_library(client_delegation rangefs_client_data absl::inlined_vector)
