@@ -2,13 +2,14 @@
 
 #include <sys/stat.h>
 
+#include "backup/frame_parity.h"
 #include "storage/file_io.h"
 
 namespace rangefs {
 namespace {
 
-/// The end frame with the checksum seed `seed`, if `bytes` have most of its checksum. The other
-/// fields prove nothing, because they also match if earlier frames are missing.
+/// Before version 4, the only end frame with the checksum seed `seed`, if `bytes` have most of its
+/// checksum. The other fields prove nothing, because they also match if earlier frames are missing.
 std::optional<FramePrefix> recover_end_prefix(std::string_view bytes, uint64_t seed) {
   constexpr size_t kMinMatchCount = 6;
   bytes.remove_prefix(bytes.size() - sizeof(uint64_t));
@@ -46,12 +47,12 @@ IoResult<> BackupFile::read_header() {
   if (!read && read.error().kind != IoErrorKind::kCorrupt) return read;
   if (buffer_ == kVersion1BackupSignature) return {};
   is_version2_ = buffer_ == kVersion2BackupSignature;
-  if (buffer_ == kBackupSignature || is_version2_) {
+  if (buffer_ == kBackupSignature || buffer_ == kVersion3BackupSignature || is_version2_) {
     read = read_prefix().and_then([&] { return read_header_payload(); });
     if (read || read.error().kind != IoErrorKind::kCorrupt) return read;
   } else {
     read = make_io_error(IoErrorKind::kInvalid,
-                         "{} is not a rangefs backup of format version 1 to 3; if it is "
+                         "{} is not a rangefs backup of format version 1 to 4; if it is "
                          "compressed, decompress it first",
                          name_);
   }
@@ -98,8 +99,21 @@ std::string BackupFile::read_last_prefix() const {
 }
 
 bool BackupFile::has_complete_end() const {
-  return read_last_prefix().starts_with(
-      encode_value(FramePrefix{.payload_checksum = compute_checksum({})}));
+  FramePrefix prefix;
+  return XdrReader{read_last_prefix()}(prefix) && prefix.kind == FrameKind::kEnd &&
+         prefix.payload_size == 0 && prefix.payload_checksum == compute_checksum({});
+}
+
+IoResult<> BackupFile::read_end() {
+  if (prefix_.payload_size > 0) {
+    RANGEFS_RETURN_IF_ERROR(read_bytes(prefix_.payload_size + FramePrefix::kEncodedSize));
+    const std::string_view gap = std::string_view{buffer_}.substr(0, prefix_.payload_size);
+    const bool is_intact =
+        compute_checksum(gap) == prefix_.payload_checksum &&
+        decode_prefix(std::string_view{buffer_}.substr(gap.size()), frame_count_++);
+    if (!is_intact && data_status_) data_status_ = make_damage_error();
+  }
+  return check_no_backup_follows();
 }
 
 /// Other bytes may follow, such as a tape's padding or the former contents of a device.
@@ -110,8 +124,9 @@ IoResult<> BackupFile::check_no_backup_follows() {
   const auto contains_signature = [&](std::string_view signature) {
     return bytes.find(signature) != std::string::npos;
   };
-  if (!contains_signature(kBackupSignature) && !contains_signature(kVersion2BackupSignature) &&
-      !contains_signature(kVersion1BackupSignature)) {
+  if (std::ranges::none_of(std::array{kBackupSignature, kVersion3BackupSignature,
+                                      kVersion2BackupSignature, kVersion1BackupSignature},
+                           contains_signature)) {
     return {};
   }
   return make_io_error(IoErrorKind::kInvalid,
@@ -166,7 +181,19 @@ IoResult<bool> BackupFile::read_next_intact_prefix() {
   }
   if (!find_prefix(frame_count_, kMaxFrameSize)) return make_damage_error();
   ++frame_count_;
-  return false;
+  return is_end_frame(prefix_.kind) && prefix_.last_file_id == kEndCopyMark;
+}
+
+IoResult<bool> BackupFile::read_data_payload() {
+  RANGEFS_RETURN_IF_ERROR(read_bytes(prefix_.payload_size));
+  const size_t parity_size = prefix_.kind == FrameKind::kData ? kParitySize : 0;
+  if (buffer_.size() < parity_size) return make_damage_error();
+  if (compute_checksum(buffer_) != prefix_.payload_checksum) {
+    if (data_status_) data_status_ = make_damage_error();
+    if (parity_size == 0 || !repair_payload(buffer_, prefix_.payload_checksum)) return false;
+  }
+  buffer_.resize(buffer_.size() - parity_size);
+  return true;
 }
 
 IoResult<> BackupFile::read_payload() {
@@ -262,7 +289,7 @@ IoResult<> BackupFile::visit_ranges(const FileIdSet* file_ids, RangeVisitor visi
     return visit_lost_ranges(position, std::min(std::exchange(damage_end, {}), next_position),
                              visit_if_selected);
   };
-  while (prefix_.kind == FrameKind::kData) {
+  while (is_data_frame(prefix_.kind)) {
     const DataPosition frame_end{prefix_.last_file_id, UINT64_MAX};
     if (file_ids != nullptr && file_ids->lower_bound(position.first) == file_ids->end()) {
       return skip_contents();
@@ -272,15 +299,15 @@ IoResult<> BackupFile::visit_ranges(const FileIdSet* file_ids, RangeVisitor visi
       position = frame_end;
       damage_end = {};
     } else {
-      RANGEFS_RETURN_IF_ERROR(read_bytes(prefix_.payload_size));
-      if (compute_checksum(buffer_) == prefix_.payload_checksum) {
+      const IoResult<bool> is_readable = read_data_payload();
+      RANGEFS_RETURN_IF_ERROR(is_readable);
+      if (*is_readable) {
         RANGEFS_RETURN_IF_ERROR(visit_payload_ranges([&](const BackupRange& range) -> IoResult<> {
           RANGEFS_RETURN_IF_ERROR(finish_damage({range.file_id, range.offset}));
           position = {range.file_id, range.offset + range.length};
           return visit_if_selected(range);
         }));
       } else {
-        if (data_status_) data_status_ = make_damage_error();
         damage_end = frame_end;
       }
     }
@@ -288,11 +315,9 @@ IoResult<> BackupFile::visit_ranges(const FileIdSet* file_ids, RangeVisitor visi
     RANGEFS_RETURN_IF_ERROR(is_consecutive);
     if (!*is_consecutive) damage_end = kLastPosition;
   }
-  if (prefix_.kind != FrameKind::kEnd && prefix_.kind != FrameKind::kEndWithLosses) {
-    return make_damage_error();
-  }
+  if (!is_end_frame(prefix_.kind)) return make_damage_error();
   RANGEFS_RETURN_IF_ERROR(finish_damage(kLastPosition));
-  return check_no_backup_follows();
+  return read_end();
 }
 
 IoResult<> BackupFile::skip_contents() {
@@ -318,7 +343,7 @@ IoResult<> BackupFile::skip_contents() {
     }
   }
   while (read_prefix() && skip_payload()) {
-    if (prefix_.kind >= FrameKind::kEnd) return check_no_backup_follows();
+    if (is_end_frame(prefix_.kind)) return check_no_backup_follows();
   }
   return {};
 }

@@ -13,10 +13,10 @@ using StdioFile = std::unique_ptr<FILE, int (*)(FILE*)>;
 using StoreId = decltype(BackupHeader::store_id);
 using FileIdSet = absl::btree_set<FileId>;
 
-/// Reads one backup from its start, and verifies each part before passing it on. Whatever a damaged
-/// data frame may have held becomes lost ranges. A damaged header or row frame is read from its
-/// copy. Other damage, or a missing end, gives kCorrupt. A second backup in the same input gives
-/// kInvalid. Not thread-safe.
+/// Reads one backup from its start, and verifies each part before passing it on. A damaged
+/// data frame is repaired by its parity, or else whatever it may have held becomes lost ranges. A
+/// damaged header, row or end frame is read from its copy. Other damage, or a missing end, gives
+/// kCorrupt. A second backup in the same input gives kInvalid. Not thread-safe.
 class BackupFile {
  public:
   /// Gets every byte that is read.
@@ -79,10 +79,14 @@ class BackupFile {
   bool decode_prefix(std::string_view bytes, uint64_t frame_index);
   /// Reads up to `max_size` bytes past the prefix-sized `buffer_`, until that frame's prefix ends.
   bool find_prefix(uint64_t frame_index, size_t max_size);
-  /// Returns false if it has skipped a frame whose prefix is damaged.
+  /// Returns false if it has skipped a frame whose prefix is damaged, other than an end frame.
   IoResult<bool> read_next_intact_prefix();
   [[nodiscard]] std::string read_last_prefix() const;
+  /// Consumes what follows the prefix of an end frame.
+  IoResult<> read_end();
   IoResult<> check_no_backup_follows();
+  /// Leaves the ranges in `buffer_`. Returns false if they are damaged beyond repair.
+  IoResult<bool> read_data_payload();
   IoResult<> visit_payload_rows(StoreView::RowVisitor visitor);
   IoResult<> visit_payload_ranges(RangeVisitor visitor);
   IoResult<> visit_lost_ranges(DataPosition start, DataPosition end, RangeVisitor visitor);

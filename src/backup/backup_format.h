@@ -7,7 +7,8 @@
 
 namespace rangefs {
 
-inline constexpr std::string_view kBackupSignature = "rangefs backup 3\n";
+inline constexpr std::string_view kBackupSignature = "rangefs backup 4\n";
+inline constexpr std::string_view kVersion3BackupSignature = "rangefs backup 3\n";
 inline constexpr std::string_view kVersion2BackupSignature = "rangefs backup 2\n";
 inline constexpr std::string_view kVersion1BackupSignature = "rangefs backup 1\n";
 inline constexpr size_t kTargetFrameSize = size_t{1} << 20;
@@ -17,10 +18,24 @@ inline constexpr size_t kMaxFrameSize = size_t{8} << 20;
 enum class FrameKind : uint32_t {
   kHeader = 1,  ///< One BackupHeader and, from version 3 on, one BackupLineage.
   kRows = 2,    ///< BackupRows in key order: all files and directories, also in an increment.
-  kData = 3,    ///< BackupRanges, ordered by file and offset.
+  kData = 6,    ///< BackupRanges, ordered by file and offset, and then parity.
+  kDataWithoutParity = 3,  ///< Instead of kData, before version 4.
   kEnd = 4,
   kEndWithLosses = 5,  ///< Instead of kEnd, if a range is lost.
 };
+
+constexpr bool is_data_frame(FrameKind kind) {
+  return kind == FrameKind::kData || kind == FrameKind::kDataWithoutParity;
+}
+constexpr bool is_end_frame(FrameKind kind) {
+  return kind == FrameKind::kEnd || kind == FrameKind::kEndWithLosses;
+}
+
+/// From version 4 on, the end frame is written twice. The first has `kEndGapSize` zeros, so that
+/// one bad sector spares a prefix. The second is empty, and has `kEndCopyMark` as its
+/// `last_file_id`.
+inline constexpr size_t kEndGapSize = 4096;
+inline constexpr FileId kEndCopyMark = 1;
 
 /// Precedes each payload, and is followed by its own checksum. The seed of that is the backup's ID
 /// plus the frame's index, or 0 for the header. A reader can therefore skip a payload.

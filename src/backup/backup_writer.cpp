@@ -6,6 +6,7 @@
 #include <future>
 #include <thread>
 
+#include "backup/frame_parity.h"
 #include "backup/store_access.h"
 #include "base/time.h"
 #include "replication/membership/replica_disk.h"
@@ -95,7 +96,8 @@ class BackupWriter {
     }
     RANGEFS_RETURN_IF_ERROR(start_frame(0));
     const FrameKind end_kind = has_lost_range_ ? FrameKind::kEndWithLosses : FrameKind::kEnd;
-    return write_frame(encode_frame(end_kind, {}, next_seed_));
+    return write_frame(encode_frame(end_kind, std::string(kEndGapSize, '\0'), next_seed_) +
+                       encode_frame(end_kind, {}, next_seed_ + 1, kEndCopyMark));
   }
 
  private:
@@ -244,7 +246,9 @@ class BackupWriter {
               : visit_readable_parts(view_, range.file_id, range.extent, buffer, add_range);
       if (!read) return describe_failure(range.file_id, read.error());
     }
-    return encode_frame(FrameKind::kData, payload.get_bytes(), seed, ranges.back().file_id);
+    buffer.assign(payload.get_bytes());
+    append_parity(buffer);
+    return encode_frame(FrameKind::kData, buffer, seed, ranges.back().file_id);
   }
 
   [[nodiscard]] tl::unexpected<IoError> describe_failure(FileId file_id,

@@ -2,19 +2,16 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
-#include <absl/strings/str_split.h>
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/posix_acl.h>
-#include <linux/posix_acl_xattr.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
-#include <sys/xattr.h>
 
 #include <condition_variable>
 #include <mutex>
 
+#include "backup/source_permissions.h"
 #include "backup/store_access.h"
 #include "base/unique_fd.h"
 #include "replication/membership/replica_disk.h"
@@ -42,7 +39,20 @@ struct SourceFile {
   std::string name;
   std::string path;
   struct stat status {};
+  SourcePermissions permissions;
 };
+
+/// Fills `status` and `permissions`.
+IoResult<> read_attributes(SourceFile& source) {
+  if (fstatat(source.directory, source.name.c_str(), &source.status, AT_SYMLINK_NOFOLLOW) != 0) {
+    return make_system_error(errno, "read the attributes of", source.path);
+  }
+  auto permissions =
+      read_source_permissions(source.path, source.status.st_mode, source.status.st_uid);
+  RANGEFS_RETURN_IF_ERROR(permissions);
+  source.permissions = std::move(*permissions);
+  return {};
+}
 
 IoResult<std::vector<std::string>> list_names(int directory, const std::string& path) {
   const std::unique_ptr<DIR, int (*)(DIR*)> stream{fdopendir(dup(directory)), closedir};
@@ -60,49 +70,19 @@ IoResult<std::vector<std::string>> list_names(int directory, const std::string& 
   return names;
 }
 
-/// With an ACL, the group bits of a mode are its mask and may exceed the owning group's rights.
-mode_t get_mode_without_acl(const SourceFile& source) {
-  const mode_t mode = source.status.st_mode & ALLPERMS;
-  struct {
-    posix_acl_xattr_header header;
-    std::array<posix_acl_xattr_entry, XATTR_SIZE_MAX / sizeof(posix_acl_xattr_entry) - 1> entries;
-  } acl;
-  const ssize_t size = lgetxattr(source.path.c_str(), "system.posix_acl_access", nullptr, 0);
-  if (size <= 0 ||
-      lgetxattr(source.path.c_str(), "system.posix_acl_access", &acl, sizeof(acl)) != size) {
-    return mode;
-  }
-  for (const auto& entry : std::span{acl.entries}.first(size / sizeof(acl.entries[0]))) {
-    if (le16toh(entry.e_tag) == ACL_GROUP_OBJ)
-      return mode & (~S_IRWXG | le16toh(entry.e_perm) << 3);
-  }
-  return mode;
-}
-
-/// The store has no extended attributes, which include ACLs and file capabilities.
-void report_extended_attributes(const SourceFile& source, TransferReport& report) {
-  const ssize_t capacity = llistxattr(source.path.c_str(), nullptr, 0);
-  if (capacity == 0 || (capacity < 0 && errno == ENOTSUP)) return;
-  std::string list(XATTR_LIST_MAX, '\0');
-  const ssize_t size = llistxattr(source.path.c_str(), list.data(), list.size());
-  if (size < 0) {
-    return report.add_problem(
-        make_system_error(errno, "list the extended attributes of", source.path).value().message);
-  }
-  list.resize(size);
-  std::vector<std::string> names = absl::StrSplit(list, '\0', absl::SkipEmpty{});
-  // The host's policy assigns this label to every file, also to those of a mount.
-  std::erase(names, "security.selinux");
-  if (names.empty()) return;
-  for (std::string& name : names) {
-    if (name == "system.posix_acl_access") name = "its ACL";
-    if (name == "system.posix_acl_default") name = "its default ACL";
-  }
-  report.add_problem(fmt::format("{}: imported without {}", source.path, fmt::join(names, ", ")));
+void report_dropped_attributes(const SourceFile& source, TransferReport& report) {
+  const auto& [mode, dropped_attributes] = source.permissions;
+  if (dropped_attributes.empty()) return;
+  const mode_t source_mode = source.status.st_mode & ALLPERMS;
+  report.add_problem(
+      fmt::format("{}: imported without {}{}", source.path, fmt::join(dropped_attributes, ", "),
+                  mode == source_mode
+                      ? ""
+                      : fmt::format("; its mode is {:04o} instead of {:04o}", mode, source_mode)));
 }
 
 MetadataUpdate make_metadata(const SourceFile& source) {
-  return {.mode = get_mode_without_acl(source),
+  return {.mode = source.permissions.mode,
           .uid = source.status.st_uid,
           .gid = source.status.st_gid,
           .access_time = make_timestamp(source.status.st_atim),
@@ -123,6 +103,11 @@ bool is_unchanged(const FileMetadata& file, const struct stat& status) {
          file.modify_time == make_timestamp(status.st_mtim);
 }
 
+bool has_same_permissions(const FileMetadata& file, const SourceFile& source) {
+  return file.mode == source.permissions.mode && file.uid == source.status.st_uid &&
+         file.gid == source.status.st_gid;
+}
+
 class TreeImporter {
  public:
   TreeImporter(const ImportOptions& options, TransferReport& report)
@@ -135,9 +120,8 @@ class TreeImporter {
         open(options_.source_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
     // The final separator makes calls on the path follow a symbolic link.
     SourceFile source{root.get(), ".", options_.source_directory / ""};
-    if (!root || fstat(root.get(), &source.status) != 0) {
-      return make_system_error(errno, "open the directory", source.path);
-    }
+    if (!root) return make_system_error(errno, "open the directory", source.path);
+    RANGEFS_RETURN_IF_ERROR(read_attributes(source));
     RANGEFS_RETURN_IF_ERROR(open_store());
     FileId directory_id = kRootFileId;
     for (const std::string& name : *target_names) {
@@ -241,6 +225,8 @@ class TreeImporter {
   }
 
   IoResult<> import_directory(const SourceFile& source, FileId directory_id, size_t depth) {
+    // The permissions must protect the entries even if the import is interrupted.
+    RANGEFS_RETURN_IF_ERROR(apply_metadata(source, directory_id));
     if (depth > kMaxDirectoryDepth) {
       return make_io_error(IoErrorKind::kInvalid, "{} is more than {} directories deep",
                            source.path, kMaxDirectoryDepth);
@@ -260,10 +246,15 @@ class TreeImporter {
       if (is_store_unusable_) return imported;
       report_.add_problem(imported.error().message);
     }
-    RANGEFS_RETURN_IF_ERROR(
-        check_result(store_->update_metadata(directory_id, make_metadata(source)), source.path));
-    report_extended_attributes(source, report_);
+    RANGEFS_RETURN_IF_ERROR(apply_metadata(source, directory_id));  // The entries changed its time.
+    report_dropped_attributes(source, report_);
     report_.add_file();
+    return {};
+  }
+
+  IoResult<> apply_metadata(const SourceFile& source, FileId file_id) {
+    RANGEFS_RETURN_IF_ERROR(
+        check_result(store_->update_metadata(file_id, make_metadata(source)), source.path));
     return {};
   }
 
@@ -274,15 +265,13 @@ class TreeImporter {
   }
 
   IoResult<> import_entry(SourceFile source, FileId directory_id, size_t depth) {
-    if (fstatat(source.directory, source.name.c_str(), &source.status, AT_SYMLINK_NOFOLLOW) != 0) {
-      return make_system_error(errno, "read the attributes of", source.path);
-    }
+    RANGEFS_RETURN_IF_ERROR(read_attributes(source));
     if (source.name == kPartialName) {
       return make_io_error(IoErrorKind::kInvalid, "{}: the import reserves that name", source.path);
     }
     if (!S_ISDIR(source.status.st_mode)) {
       return import_file(source, directory_id).map([&] {
-        report_extended_attributes(source, report_);
+        report_dropped_attributes(source, report_);
       });
     }
     const auto child_id = create_directory(directory_id, source.name, 0700, source.path);
@@ -304,9 +293,11 @@ class TreeImporter {
     const auto existing_id = store_->lookup_name(directory_id, source.name);
     if (existing_id) {
       const FileMetadata existing = store_->get_metadata(*existing_id).value();
-      if (is_unchanged(existing, status) &&
+      const bool has_same_contents =
+          is_unchanged(existing, status) &&
           (status.st_nlink == 1 ||
-           linked_file_ids_.try_emplace(inode, *existing_id).first->second == *existing_id)) {
+           linked_file_ids_.try_emplace(inode, *existing_id).first->second == *existing_id);
+      if (has_same_contents && has_same_permissions(existing, source)) {
         report_.add_unchanged_file();
         return {};
       }
@@ -315,16 +306,19 @@ class TreeImporter {
                              source.path);
       }
       if (!options_.overwrites_files) {
-        return make_io_error(
-            IoErrorKind::kInvalid,
-            "{}: the store has a different file of that name; --overwrite replaces it",
-            source.path);
+        return make_io_error(IoErrorKind::kInvalid, "{}: the store has {}; --overwrite replaces it",
+                             source.path,
+                             has_same_contents ? "another mode or owner for that file"
+                                               : "a different file of that name");
       }
       if (reclaimable_ids_.contains(*existing_id)) {
         return make_io_error(IoErrorKind::kInvalid,
                              "{}: a client was using the store's file when the server stopped; "
                              "copy it through a mount",
                              source.path);
+      }
+      if (has_same_contents) {
+        return apply_metadata(source, *existing_id).map([&] { report_.add_file(); });
       }
     }
 
@@ -369,8 +363,7 @@ class TreeImporter {
     const FileId file_id = created->metadata.file_id;
     if (file.type == FileType::kRegular) {
       RANGEFS_RETURN_IF_ERROR(copy_data(source, file_id));
-      RANGEFS_RETURN_IF_ERROR(
-          check_result(store_->update_metadata(file_id, file.metadata), source.path));
+      RANGEFS_RETURN_IF_ERROR(apply_metadata(source, file_id));
     }
     return file_id;
   }

@@ -16,8 +16,9 @@ struct ImportOptions {
 /// Copies a tree into a store that no server is using, with holes, owners, modes, times and links.
 ///
 /// A file gets its name only when it is complete, and a file that is already present with the same
-/// size and modification time is skipped, so repeating an interrupted import resumes it. A file
-/// that cannot be copied is a problem in `report`; only a failure of the store is an error.
+/// size, modification time and permissions is skipped, so repeating an interrupted import resumes
+/// it. A file that cannot be copied is a problem in `report`; only a failure of the store is an
+/// error.
 IoResult<> import_tree(const ImportOptions& options, TransferReport& report);
 
 }  // namespace rangefs

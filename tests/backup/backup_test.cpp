@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include "backup/backup_file.h"
+#include "backup/frame_parity.h"
 #include "backup/transfer_fixture.h"
 #include "rangefs/client.h"
 #include "storage/random_workload.h"
@@ -142,7 +143,7 @@ TEST_F(BackupTest, ABackupWithDamagedRowsOrNoEndGivesNoUsableStore) {
   run_rangefs(0, {"check", "--data-dir", restored_});
 }
 
-TEST_F(BackupTest, AFlippedBitLosesOnlyTheDataOfItsOwnFrame) {
+TEST_F(BackupTest, DamageWithinOneSectorLosesDataOnlyInThePrefixOfItsFrame) {
   const FileId file_id = create_file(*open_store(), "ledger");
   write_blocking(*open_store(), file_id, 0, "a record");
   run_rangefs(0, {"backup", backup_, "--data-dir", data_});
@@ -166,14 +167,20 @@ TEST_F(BackupTest, AFlippedBitLosesOnlyTheDataOfItsOwnFrame) {
   const std::string expected_rows = std::get<0>(read_backup(contents));
   // The file ID, offset, length and data size precede the data.
   const size_t data_frame_offset = contents.find("a record") - 28 - FramePrefix::kEncodedSize;
-  for (size_t offset = 0; offset < contents.size(); ++offset) {
+  const auto check_damage = [&](size_t offset, size_t size) {
     std::string damaged_contents = contents;
-    damaged_contents[offset] ^= 1;
-    const bool is_in_data_frame =
-        offset >= data_frame_offset && offset < contents.size() - FramePrefix::kEncodedSize;
-    const std::string expected_data = is_in_data_frame ? "lost" : "a record";
+    for (char& byte : std::span{damaged_contents}.subspan(offset, size)) byte ^= 1;
+    const bool is_in_data_prefix =
+        offset + size > data_frame_offset && offset < data_frame_offset + FramePrefix::kEncodedSize;
+    const std::string expected_data = is_in_data_prefix ? "lost" : "a record";
     ASSERT_EQ(read_backup(damaged_contents), std::tuple(expected_rows, expected_data, false))
-        << "offset=" << offset;
+        << "offset=" << offset << " size=" << size;
+  };
+  for (size_t offset = 0; offset < contents.size() && !HasFailure(); ++offset) {
+    check_damage(offset, 1);
+  }
+  for (size_t offset = data_frame_offset; offset < contents.size() && !HasFailure(); offset += 13) {
+    check_damage(offset, std::min(kMaxRepairableSize, contents.size() - offset));
   }
   write_text_file(backup_, std::string(512, 't') + contents);
   EXPECT_EQ(get_error_kind(BackupFile::open(backup_)), IoErrorKind::kInvalid);
@@ -294,16 +301,26 @@ TEST_F(BackupTest, ADamagedDataFrameLosesOnlyItsOwnRanges) {
   const std::string contents = read_text_file(backup_);
   // The second data frame has files 6 to 11. A range's header has the size of 28 bytes.
   const size_t data_offset = contents.find(make_contents(6));
-  for (const size_t offset : {data_offset + 100, data_offset - 28 - FramePrefix::kEncodedSize}) {
+  const struct {
+    std::vector<size_t> offsets;
+    bool is_repairable;
+  } test_cases[] = {
+      {{data_offset + 500'000, data_offset + 500'000 + kMaxRepairableSize - 1}, true},
+      {{data_offset + 100, data_offset + 100 + kParitySize + 1}, false},
+      {{data_offset - 28 - FramePrefix::kEncodedSize}, false},
+  };
+  for (const auto& [offsets, is_repairable] : test_cases) {
+    SCOPED_TRACE(offsets.front());
     std::string damaged_contents = contents;
-    damaged_contents[offset] ^= 1;
+    for (const size_t offset : offsets) damaged_contents[offset] ^= 1;
     write_text_file(backup_, damaged_contents);
     fs::remove_all(restored_);
     EXPECT_THAT(run_rangefs(1, {"check", "--backup", backup_}), HasSubstr("is damaged"));
-    const std::string output = run_rangefs(1, {"restore", backup_, "--data-dir", restored_});
+    const std::string output =
+        run_rangefs(is_repairable ? 0 : 1, {"restore", backup_, "--data-dir", restored_});
     const auto store = unwrap(LogStore::open(restored_));
     for (int index = 0; index < kFileCount; ++index) {
-      const bool is_lost = index >= 6 && index < 12;
+      const bool is_lost = !is_repairable && index >= 6 && index < 12;
       const std::string name = std::to_string(index);
       std::string data(kFileSize, '?');
       const auto read =

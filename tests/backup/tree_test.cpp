@@ -175,6 +175,17 @@ TEST_F(TreeTest, ImportDoesNotGiveTheGroupTheRightsOfAnAclMask) {
   EXPECT_EQ(get_status(output_ / "payroll.dat").st_mode & ALLPERMS, 0640);
 }
 
+TEST_F(TreeTest, ARepeatedImportAppliesOrReportsANewMode) {
+  write_text_file(source_ / "payroll.dat", "record");
+  fs::permissions(source_ / "payroll.dat", fs::perms{0664});
+  run_import(0);
+  fs::permissions(source_ / "payroll.dat", fs::perms{0600});
+  EXPECT_THAT(run_import(1), HasSubstr("payroll.dat: the store has another mode or owner"));
+  run_rangefs(0, {"import", source_, "--data-dir", data_, "--overwrite"});
+  run_export(0);
+  EXPECT_EQ(describe_tree(output_), describe_tree(source_));
+}
+
 TEST_F(TreeTest, ImportListsEveryExtendedAttributeThatItDrops) {
   fs::create_directory(source_ / "2026");
   write_text_file(source_ / "2026/ledger.dat", "record");

@@ -5,11 +5,33 @@
 - **Cause:** They were stored once.
 - **Fix:** Each row frame is written twice, and a row repeats the header. The format stays 3: 0.3.0 applies
   both copies and ignores that row. State: fixed for the header and rows.
-- **Remains:** A damaged data frame loses its 1 to 2 MiB, with a clear error. An end frame is recognized by six
-  of its checksum's eight bytes. With more damage it counts as a truncated backup.
 - **Failed attempt:** With one data frame for each file, `--data` passed. But 100 zeroed bytes then covered two
   frames' prefixes, and an intact later file was not restored. A bad sector would lose more than it does now.
-- **Tests:** `AFlippedBitLosesOnlyTheDataOfItsOwnFrame` damages each byte in turn.
-  `damaged_backup_row_restores_nothing` flipped every occurrence of the name, and now flips one; open: its
-  `--data`.
+- **Tests:** `damaged_backup_row_restores_nothing` flipped every occurrence of the name, and now flips one.
 - **Cost:** Twice the size of the rows, and 4 KiB.
+
+## Data frames and the end frame
+
+A damaged data frame still lost its 1 to 2 MiB, and three damaged bytes in the last checksum made a whole backup look truncated.
+
+| Option for data frames | Size | Why not |
+|---|---|---|
+| Each frame twice | +100% | Doubles a 2 TB backup. |
+| A parity frame after 32 data frames | +3% | The reader of a pipe must hold 64 MiB back, and a restore of one path must read frames that it now skips. |
+| A checksum for each 4 KiB, without parity | +0.2% | Loses less, but still loses. |
+| **8 KiB of interleaved parity in each frame** | At most +0.8%, and 8 KiB for the last frame | Chosen |
+
+The XOR of a damaged payload, folded at 8 KiB, is the error pattern of any burst of up to 4 KiB. It does not say where the burst is.
+So the reader applies it at each multiple of 4 KiB until the payload's checksum matches: at most 512 hashes of the frame, and only after damage.
+No further checksums are stored.
+
+The end frame is written twice, 4 KiB apart. The second has a mark, because a reader that has skipped one damaged prefix must know
+whether that was the first end frame or a data frame. Telling them apart by the distance would take a format 3 data frame of exactly 4,096 bytes for an end frame,
+and lose it silently.
+
+- **Limit:** Damage to a data frame's 32-byte prefix, or in two distant parts of a frame, loses that frame, with a clear error. Any
+  redundancy of a bounded size has such a limit.
+- **Wrong guess:** The parity of a payload under 8 KiB is a copy of it, so two scripts that searched for their record found it twice.
+  They, and a third, now flip two bits 8 KiB apart, so that they still reach the path for lost frames.
+- **Tests:** `DamageWithinOneSectorLosesDataOnlyInThePrefixOfItsFrame` damages each byte, and 4 KiB at every 13th offset from the data frame on.
+  `damaged_backup_row_restores_nothing --data` passes.

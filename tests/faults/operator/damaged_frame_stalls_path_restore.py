@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""One flipped bit in a backup stalls `restore --path`, with all its files locked.
+"""A damaged frame in a backup stalls `restore --path`, with all its files locked.
 
 The damaged frame spans 100 holes of 4 TiB. --control leaves the damage out.
 """
 import subprocess
 
-from operator_harness import Agent, HarnessError, IS_CONTROL, Server, flip_bit, run_scenario
+from operator_harness import Agent, IS_CONTROL, Server, damage_backup_frame, run_scenario
 
 
 def check_restore(workspace):
@@ -20,8 +20,8 @@ def check_restore(workspace):
     )
     backup_path = workspace.get_path("sunday")
     server.run_command("backup", backup_path, check=True)
-    if not IS_CONTROL and flip_bit(backup_path, b"first record") != 1:
-        raise HarnessError("the backup lacks the record")
+    if not IS_CONTROL:
+        damage_backup_frame(backup_path, b"first record")
     expected = "status 0" if IS_CONTROL else "status 1, and the file is named"
     try:
         result = server.run_command("restore", backup_path, "--path", "/")

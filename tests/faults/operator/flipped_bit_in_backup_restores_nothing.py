@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""One flipped bit in one block of a backup file prevents the restore of all intact files.
+"""Two flipped bits in one frame of a backup file prevent the restore of all intact files.
 
 --control flips no bit.
 """
@@ -7,10 +7,9 @@ import os
 import shutil
 
 from operator_harness import (
-    HarnessError,
     IS_CONTROL,
     Server,
-    flip_bit,
+    damage_backup_frame,
     run_rangefs,
     run_scenario,
     write_file,
@@ -28,8 +27,8 @@ def check_restore(workspace):
     backup = workspace.get_path("sunday.rangefs")
     server.run_command("backup", backup, check=True)
     shutil.rmtree(mountpoint + "/ledgers")
-    if not IS_CONTROL and flip_bit(backup, b"ledger 008 ") != 1:
-        raise HarnessError("the backup does not have the block of /ledgers/8 exactly once")
+    if not IS_CONTROL:
+        damage_backup_frame(backup, b"ledger 008 ")
     for arguments in (
         ["--data-dir", workspace.get_path("restored")],
         ["--path", "/ledgers/9", "--data-dir", server.data_directory],

@@ -1,15 +1,14 @@
 #!/usr/bin/env python3
-"""An increment exits with 0, and passes `check --backup`, although its base has a flipped bit.
+"""An increment exits with 0, and passes `check --backup`, although its base is damaged.
 
 --control flips no bit.
 """
 
 from operator_harness import (
     Agent,
-    HarnessError,
     IS_CONTROL,
     Server,
-    flip_bit,
+    damage_backup_frame,
     run_rangefs,
     run_scenario,
 )
@@ -24,8 +23,8 @@ def check_chain(workspace):
     )
     full, increment = workspace.get_path("sunday.rangefs"), workspace.get_path("monday.rangefs")
     server.run_command("backup", full, check=True)
-    if not IS_CONTROL and flip_bit(full, b"first record") != 1:
-        raise HarnessError("the backup does not have the record exactly once")
+    if not IS_CONTROL:
+        damage_backup_frame(full, b"first record")
     writer.run_source("file.write(8192, b'second record')")
     statuses = [
         server.run_command("backup", increment, "--base", full).returncode,

@@ -365,6 +365,19 @@ def flip_bit(path, pattern):
     return count
 
 
+def damage_backup_frame(path, pattern):
+    """Damages the frame that has `pattern` beyond what its parity repairs."""
+    parity_size = 8192
+    offset = read_file(path).find(pattern)
+    if offset < 0:
+        raise HarnessError(f"the backup does not have pattern={pattern}")
+    with open(path, "r+b") as file:
+        # The parity follows the data, so both are in one frame. The errors cancel out in it.
+        for byte_offset in (offset, offset + parity_size):
+            byte = os.pread(file.fileno(), 1, byte_offset)[0]
+            os.pwrite(file.fileno(), bytes([byte ^ 1]), byte_offset)
+
+
 def damage_index_nodes(path, child_count=None):
     """Flips a bit in each index node of the pool, or in those with `child_count` children. Returns
     their number.

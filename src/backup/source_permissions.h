@@ -1,0 +1,29 @@
+#pragma once
+
+// The store has no ACLs, extended attributes or inode flags. An import narrows each mode, so that
+// nobody gains access by their absence. See journal/bugs/backup/import-widened-access.md.
+
+#include <sys/types.h>
+
+#include <string>
+#include <vector>
+
+#include "storage/io_error.h"
+
+namespace rangefs {
+
+struct SourcePermissions {
+  /// Allows nothing that the source file denies to any user.
+  mode_t mode = 0;
+  /// What the store cannot keep, such as "its ACL".
+  std::vector<std::string> dropped_attributes;
+};
+
+/// Does not follow a final symbolic link. Fails if an attribute that can deny access is unreadable.
+IoResult<SourcePermissions> read_source_permissions(const std::string& path, mode_t source_mode,
+                                                    uid_t owner_uid);
+
+/// `mode` without the access that the value of the extended attribute `name` denies.
+mode_t restrict_mode(mode_t mode, uid_t owner_uid, std::string_view name, std::string_view value);
+
+}  // namespace rangefs
