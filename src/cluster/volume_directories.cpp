@@ -129,16 +129,16 @@ ClusterResult<> restore_referral(Store& store, const VolumeEntry& volume) {
   return create_volume_directory(store, volume, volume.id | kReferralVolumeFlag);
 }
 
-std::map<std::string, ParentEntry> list_private_parents(const Store& store, const VolumeMap& map) {
-  std::map<std::string, ParentEntry> parents;
+std::map<std::string, FileSecurity> list_private_parents(const Store& store, const VolumeMap& map) {
+  std::map<std::string, FileSecurity> parents;
   for (const VolumeEntry& volume : map.volumes) {
     FileId directory_id = kRootFileId;
     std::string path;
     for (const std::string& name : split_volume_path(volume.path)) {
       const auto directory = store.get_metadata(directory_id);
       if (!directory || directory->type != FileType::kDirectory) break;
-      if ((directory->mode & 0111) != 0111) {
-        parents[path.empty() ? "/" : path] = {directory->uid, directory->gid, directory->mode};
+      if (const FileSecurity security = get_security(*directory); !is_searchable_by_all(security)) {
+        parents[path.empty() ? "/" : path] = security;
       }
       path += "/" + name;
       directory_id = store.lookup_name(directory_id, name).value_or(0);

@@ -19,7 +19,7 @@ StoreResult<FileMetadata> lookup_volume_path(const Store& store, const std::stri
 ClusterResult<> restore_referral(Store& store, const VolumeEntry& volume);
 
 /// The value for `map.parents`. `store` is the root group's.
-std::map<std::string, ParentEntry> list_private_parents(const Store& store, const VolumeMap& map);
+std::map<std::string, FileSecurity> list_private_parents(const Store& store, const VolumeMap& map);
 
 /// The referrals that `root_group` serves.
 std::vector<RemoteVolume> list_remote_volumes(const VolumeMap& map, const std::string& root_group);

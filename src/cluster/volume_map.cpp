@@ -17,7 +17,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(VolumeState, {{VolumeState::kFailed, "failed"},
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeEntry, id, path, group, uid, gid, mode, state, error)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroupEntry, nfs_addresses, monitor_addresses,
                                                 store_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ParentEntry, uid, gid, mode)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileSecurity, uid, gid, mode)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeMap, last_volume_id, groups, volumes, parents)
 
 namespace {

@@ -9,6 +9,7 @@
 #include <tl/expected.hpp>
 #include <vector>
 
+#include "base/file_security.h"
 #include "etcd/etcd_client.h"
 
 namespace rangefs {
@@ -46,14 +47,6 @@ struct GroupEntry {
   bool operator==(const GroupEntry&) const = default;
 };
 
-/// A directory of the root group that is above a volume, and that not everyone may search.
-struct ParentEntry {
-  uint32_t uid = 0;
-  uint32_t gid = 0;
-  uint32_t mode = 0;
-  bool operator==(const ParentEntry&) const = default;
-};
-
 struct VolumeMap {
   static constexpr int kFormatVersion = 1;
   static constexpr size_t kMaxVolumeCount = 1000;
@@ -61,8 +54,8 @@ struct VolumeMap {
   uint32_t last_volume_id = 0;
   std::map<std::string, GroupEntry> groups;
   std::vector<VolumeEntry> volumes;  ///< In the order of their paths.
-  /// By path. A write by version 0.3.0 drops them, and the root group's primary restores them.
-  std::map<std::string, ParentEntry> parents;
+  /// By path: the root group's directories above a volume that not everyone may search.
+  std::map<std::string, FileSecurity> parents;
   bool operator==(const VolumeMap&) const = default;
 
   /// Null if there is none.

@@ -185,11 +185,8 @@ void VolumeService::apply_map() {
   server_->set_remote_volumes(is_root_group() ? list_remote_volumes(*map_, options_.group.name)
                                               : std::vector<RemoteVolume>{},
                               local_paths);
-  std::map<std::vector<std::string>, FileMetadata> parents;
-  for (const auto& [path, entry] : map_->parents) {
-    parents[split_volume_path(path)] = {
-        .type = FileType::kDirectory, .mode = entry.mode, .uid = entry.uid, .gid = entry.gid};
-  }
+  std::map<std::vector<std::string>, FileSecurity> parents;
+  for (const auto& [path, security] : map_->parents) parents[split_volume_path(path)] = security;
   if (!is_root_group()) server_->set_volume_parents(parents);
   server_->set_holds_namespace_root(is_root_group());
   is_map_applied_ = true;

@@ -109,17 +109,16 @@ void NfsServer::set_remote_volumes(std::vector<RemoteVolume> volumes,
 }
 
 void NfsServer::set_volume_parents(
-    const std::map<std::vector<std::string>, FileMetadata>& parents) {
-  const std::unique_lock lock{state_->volume_mutex};
-  state_->volume_parents.clear();
-  for (const auto& [path, metadata] : parents) {
+    const std::map<std::vector<std::string>, FileSecurity>& parents) {
+  absl::btree_map<FileId, FileSecurity> parents_by_id;
+  for (const auto& [path, security] : parents) {
     FileId directory_id = kRootFileId;
     for (const std::string& name : path) {
       directory_id = state_->store.lookup_name(directory_id, name).value_or(0);
     }
-    state_->volume_parents[directory_id] = metadata;
+    parents_by_id[directory_id] = security;
   }
-  state_->has_volume_parents = !parents.empty();
+  state_->authorizer.set_volume_parents(std::move(parents_by_id));
 }
 
 TimePoint NfsServer::expire_directory_caches() {

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/file_security.h"
 #include "base/time.h"
 #include "state/model/connection.h"
 #include "state/model/inspection.h"
@@ -47,8 +48,8 @@ class NfsServer {
   /// `local_paths` of this server's volumes, cannot be renamed.
   void set_remote_volumes(std::vector<RemoteVolume> volumes,
                           const std::vector<std::vector<std::string>>& local_paths = {});
-  /// Searching the directory at each path then also needs the permission of that owner and mode.
-  void set_volume_parents(const std::map<std::vector<std::string>, FileMetadata>& parents);
+  /// Searching the directory at each path then also needs the permission of that FileSecurity.
+  void set_volume_parents(const std::map<std::vector<std::string>, FileSecurity>& parents);
   /// False if another replica group holds the paths outside this server's volumes.
   void set_holds_namespace_root(bool holds_root) { holds_namespace_root_ = holds_root; }
   [[nodiscard]] bool holds_namespace_root() const { return holds_namespace_root_; }

@@ -258,7 +258,7 @@ ino_t InodeTable::make_inode_number(const client::Attributes& attributes) {
 struct stat make_stat(Inode& inode, const client::Attributes& attributes) {
   inode.kernel_size.record_report(attributes.size);
   inode.kernel_permissions.record_report(attributes);
-  inode.is_searchable_by_all = (attributes.mode & 0111) == 0111;
+  inode.is_searchable_by_all = is_searchable_by_all(get_security(attributes));
   // A stale root can mean that the server has another store, which must not look empty.
   if (inode.node_id != FUSE_ROOT_ID) inode.last_attributes.record_report(attributes);
   return convert_attributes(inode, attributes);

@@ -12,26 +12,6 @@ using nfs::Op;
 /// Bounds the memory of a queued event. Directories nest without a limit.
 constexpr size_t kMaxPathSize = 4096;
 
-Requester describe_requester(const Compound& compound) {
-  Requester requester{.client = {.host = std::string{compound.machine_name}},
-                      .certificate_subject = compound.connection->peer_identity,
-                      .claimed_uid = compound.principal_uid,
-                      .uid = compound.caller.uid};
-  if (compound.session) requester.client = compound.get_client().name;
-  requester.client.address = compound.connection->peer_address;
-  return requester;
-}
-
-std::string format_path(const Compound& compound, FileId file_id, std::string_view name = {}) {
-  const auto paths = compound.get_store().list_paths(file_id, 1);
-  std::string path = paths.empty() ? fmt::format("(deleted file {})", file_id) : paths.front();
-  if (path.size() > kMaxPathSize) {
-    path = path.substr(0, kMaxPathSize / 2) + "(...)" + path.substr(path.size() - kMaxPathSize / 2);
-  }
-  if (name.empty()) return path;
-  return fmt::format("{}/{}", file_id == kRootFileId ? "" : path, name.substr(0, kMaxNameSize));
-}
-
 std::string format_operation(Op op) {
   static constexpr std::pair<Op, const char*> kNames[] = {
       {Op::kAccess, "access"}, {Op::kCreate, "create"},     {Op::kGetAttr, "getattr"},
@@ -45,11 +25,6 @@ std::string format_operation(Op op) {
     if (named_op == op) return name;
   }
   return fmt::format("operation {}", static_cast<uint32_t>(op));
-}
-
-void record_change(const Compound& compound, FileChange change) {
-  change.requester = describe_requester(compound);
-  compound.get_server().observer.record_file_change(std::move(change));
 }
 
 }  // namespace
@@ -77,40 +52,48 @@ void record_if_refused(Compound& compound, Op op, Status status, std::string_vie
   compound.get_server().observer.record_refusal(
       {.requester = describe_requester(compound),
        .operation = format_operation(op),
-       .path = format_path(compound, compound.current.file_id, name),
+       .path = format_audit_path(compound, compound.current.file_id, name),
        .reason = reason != nullptr ? reason : "file permissions"});
 }
 
-void record_removal(const Compound& compound, FileId directory_id, std::string_view name) {
-  record_change(compound, {.kind = FileChange::Kind::kRemove,
-                           .path = format_path(compound, directory_id, name)});
+Requester describe_requester(const Compound& compound) {
+  Requester requester{.client = {.host = std::string{compound.machine_name}},
+                      .certificate_subject = compound.connection->peer_identity,
+                      .claimed_uid = compound.principal_uid,
+                      .uid = compound.caller.uid};
+  if (compound.session) requester.client = compound.get_client().name;
+  requester.client.address = compound.connection->peer_address;
+  return requester;
 }
 
-void record_rename(const Compound& compound, const nfs::RenameArgs& args, bool replaces_file) {
-  record_change(compound,
-                {.kind = FileChange::Kind::kRename,
-                 .path = format_path(compound, compound.saved.file_id, args.source_name),
-                 .new_path = format_path(compound, compound.current.file_id, args.target_name),
-                 .replaces_file = replaces_file});
+std::string format_audit_path(const Compound& compound, FileId file_id, std::string_view name) {
+  const auto paths = compound.get_store().list_paths(file_id, 1);
+  std::string path = paths.empty() ? fmt::format("(deleted file {})", file_id) : paths.front();
+  if (path.size() > kMaxPathSize) {
+    path = path.substr(0, kMaxPathSize / 2) + "(...)" + path.substr(path.size() - kMaxPathSize / 2);
+  }
+  if (name.empty()) return path;
+  return fmt::format("{}/{}", file_id == kRootFileId ? "" : path, name.substr(0, kMaxNameSize));
 }
 
-void record_update(const Compound& compound, const FileMetadata& previous,
-                   const MetadataUpdate& update) {
+std::vector<FileChange> describe_update(const Compound& compound, const FileMetadata& previous,
+                                        const MetadataUpdate& update) {
   FileMetadata updated = previous;
   updated.size = update.size.value_or(previous.size);
   updated.mode = update.mode.value_or(previous.mode);
   updated.uid = update.uid.value_or(previous.uid);
   updated.gid = update.gid.value_or(previous.gid);
-  const auto record_kind = [&](FileChange::Kind kind) {
-    record_change(compound, {.kind = kind,
-                             .path = format_path(compound, previous.file_id),
-                             .previous = previous,
-                             .updated = updated});
+  std::vector<FileChange> changes;
+  const auto add_change = [&](FileChange::Kind kind) {
+    changes.push_back({.kind = kind,
+                       .requester = describe_requester(compound),
+                       .path = format_audit_path(compound, previous.file_id),
+                       .previous = previous,
+                       .updated = updated});
   };
-  if (updated.size < previous.size) record_kind(FileChange::Kind::kTruncate);
-  if (updated.mode != previous.mode || updated.uid != previous.uid || updated.gid != previous.gid) {
-    record_kind(FileChange::Kind::kPermissions);
-  }
+  if (updated.size < previous.size) add_change(FileChange::Kind::kTruncate);
+  if (get_security(updated) != get_security(previous)) add_change(FileChange::Kind::kPermissions);
+  return changes;
 }
 
 }  // namespace rangefs

@@ -1,6 +1,6 @@
 #pragma once
 
-// Tells the ServerObserver who was refused, and who changed a file's name, size or permissions.
+// Tells the ServerObserver who was refused, and describes changes for the audit log.
 // Any mutex but that of the compound's client may be held.
 
 #include "state/model/compound.h"
@@ -12,11 +12,11 @@ void record_refused_request(const Compound& compound);
 /// Does nothing unless `status` denies access. `name` is the entry that the operation named.
 void record_if_refused(Compound& compound, nfs::Op op, Status status, std::string_view name);
 
-void record_removal(const Compound& compound, FileId directory_id, std::string_view name);
-/// From the saved to the current directory.
-void record_rename(const Compound& compound, const nfs::RenameArgs& args, bool replaces_file);
-/// Does nothing unless `update` shortens the file, or changes its mode, owner or group.
-void record_update(const Compound& compound, const FileMetadata& previous,
-                   const MetadataUpdate& update);
+Requester describe_requester(const Compound& compound);
+/// One path of the file, or of its entry `name`, shortened to a bounded size.
+std::string format_audit_path(const Compound& compound, FileId file_id, std::string_view name = {});
+/// Empty unless `update` shortens the file, or changes its mode, owner or group.
+std::vector<FileChange> describe_update(const Compound& compound, const FileMetadata& previous,
+                                        const MetadataUpdate& update);
 
 }  // namespace rangefs

@@ -88,7 +88,7 @@ Status require_file_access(Compound& compound, FileId file_id, AccessLevel requi
   }
   const AccessLevel level = find_level(compound, file_id, name, required_level);
   if (level < kWrite) compound.caller.permission_mask &= ~kMayWrite;
-  if (compound.is_user_refused) compound.caller.permission_mask = kMayExecute;
+  if (compound.is_user_refused) compound.caller.permission_mask = kMayExecute | kMaySearch;
   if (level >= required_level) return Status::kOk;
   if (level == kRead) {
     compound.refusal_reason = "the client's rule makes this path read-only";

@@ -2,13 +2,8 @@
 
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/holders.h"
-#include "state/arbitration/record_leases.h"
-#include "state/linux_compat/delayed_writes.h"
-#include "state/linux_compat/resent_writes.h"
 #include "state/model/filehandles.h"
-#include "state/model/stateids.h"
 #include "state/recovery/grace.h"
-#include "state/session/change_reports.h"
 
 namespace rangefs {
 namespace {
@@ -30,10 +25,42 @@ bool admit_resend(Compound& compound) {
   return true;
 }
 
-/// `state` is empty for an anonymous stateid.
-Status wait_for_io_conflicts(Compound& compound, FileState& file, const FileMetadata& metadata,
-                             const NamedState& state, uint32_t access, LockRange range) {
-  Holder* holder = state.holder;
+}  // namespace
+
+NfsResult<NamedState> check_io_access(Compound& compound, const IoRequest& request) {
+  const auto& [file, metadata, stateid, access, range] = request;
+  RANGEFS_RETURN_IF_ERROR(check_regular_file(metadata.type));
+  if (stateid == nfs::kAnonymousStateid || stateid == nfs::kBypassStateid) {
+    RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, access));
+    return NamedState{};
+  }
+  RANGEFS_ASSIGN_OR_RETURN(state,
+                           find_state(compound, file, resolve_current_stateid(compound, stateid)));
+  const OpenState* open = state.open;
+  if (open == nullptr && access == nfs::kShareWrite &&
+      !file.is_delegated_to(compound.get_client())) {
+    return Failure{Status::kOpenMode};  // The stateid is a read delegation's.
+  }
+  // A write-only open may read, because clients read whole pages to modify them.
+  if (open != nullptr && access == nfs::kShareWrite && (open->access & access) == 0) {
+    return Failure{Status::kOpenMode};
+  }
+  // An open keeps its access whatever happens to the mode, for all users of its client who share
+  // it.
+  if (open == nullptr || (open->access & access) == 0) {
+    RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, access));
+  }
+  return state;
+}
+
+Status wait_for_io_conflicts(Compound& compound, const IoRequest& request,
+                             const NamedState& state) {
+  const auto& [file, metadata, stateid, access, range] = request;
+  const Holder* holder = state.holder;
+  if (state.open != nullptr && (state.open->access & access) == 0 &&
+      has_share_conflict(compound, file, access, 0, state.open->version.serial)) {
+    return Status::kLocked;
+  }
   const bool is_write = access == nfs::kShareWrite;
   FileUse use = is_write ? FileUse::kWrite : FileUse::kRead;
   // The holder of a range caches neither the size nor anything past it.
@@ -46,66 +73,18 @@ Status wait_for_io_conflicts(Compound& compound, FileState& file, const FileMeta
                                               is_write ? LockKind::kExclusive : LockKind::kShared));
   RANGEFS_RETURN_IF_ERROR(ignores_grace ? wait_for_recall(compound, file, use, range)
                                         : wait_for_grace_and_recall(compound, file, use, range));
-  if (is_write) {
-    RANGEFS_RETURN_IF_ERROR(wait_for_record_leases(compound, file, range));
-    RANGEFS_RETURN_IF_ERROR(check_resent_write(file, holder, state.open, range));
-    supersede_delayed_writes(compound, file, range);
-  }
-  if (use == FileUse::kWrite && (holder == nullptr || holder->lock_states.empty())) {
-    file.count_access(holder, LockKind::kExclusive);
-  }
-  if (is_write) report_change(compound, file, /*may_resize=*/range.last >= metadata.size);
-  return Status::kOk;
+  // Only now, because a delegation's holder sends its share reservations when it is recalled.
+  const bool ignores_reservations =
+      holder != nullptr || (stateid == nfs::kBypassStateid && !is_write);
+  return !ignores_reservations && has_share_conflict(compound, file, access, 0) ? Status::kLocked
+                                                                                : Status::kOk;
 }
 
-}  // namespace
-
-Status check_write_deadline(const Compound& compound, FileState& file) {
-  if (compound.write_deadline == TimePoint::max()) return Status::kOk;
-  if (compound.is_past_write_deadline()) return Status::kDelay;
-  file.has_remotely_guarded_write = true;
-  return Status::kOk;
-}
-
-Status authorize_io(Compound& compound, FileState& file, const FileMetadata& metadata,
-                    const nfs::Stateid& stateid, uint32_t access, LockRange range) {
-  RANGEFS_RETURN_IF_ERROR(check_regular_file(metadata.type));
-  if (access == nfs::kShareWrite) RANGEFS_RETURN_IF_ERROR(check_write_deadline(compound, file));
-  if (stateid == nfs::kAnonymousStateid || stateid == nfs::kBypassStateid) {
-    RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, access));
-    RANGEFS_RETURN_IF_ERROR(wait_for_io_conflicts(compound, file, metadata, {}, access, range));
-    const bool bypasses_reservations = stateid == nfs::kBypassStateid && access == nfs::kShareRead;
-    return !bypasses_reservations && has_share_conflict(compound, file, access, 0) ? Status::kLocked
-                                                                                   : Status::kOk;
-  }
-  RANGEFS_ASSIGN_OR_RETURN(state,
-                           find_state(compound, file, resolve_current_stateid(compound, stateid)));
-  const OpenState* open = state.open;
-  if (open == nullptr && access == nfs::kShareWrite &&
-      !file.is_delegated_to(compound.get_client())) {
-    return Status::kOpenMode;  // The stateid is a read delegation's.
-  }
-  // A write-only open may read, because clients read whole pages to modify them.
-  if (open != nullptr && access == nfs::kShareWrite && (open->access & access) == 0) {
-    return Status::kOpenMode;
-  }
-  // An open keeps its access whatever happens to the mode, for all users of its client who share
-  // it.
-  if (open == nullptr || (open->access & access) == 0) {
-    RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, metadata, access));
-  }
-  if (open != nullptr && (open->access & access) == 0 &&
-      has_share_conflict(compound, file, access, 0, open->version.serial)) {
-    return Status::kLocked;
-  }
-  return wait_for_io_conflicts(compound, file, metadata, state, access, range);
-}
-
-Status clear_set_id_bits(Compound& compound, const FileMetadata& metadata) {
-  const auto mode = get_mode_after_write(compound.caller, metadata);
-  if (!mode) return Status::kOk;
-  const auto result = compound.get_store().update_metadata(metadata.file_id, {.mode = mode});
-  return result ? Status::kOk : convert_error(result.error());
+Status admit_read(Compound& compound, FileState& file, const FileMetadata& metadata,
+                  const nfs::Stateid& stateid, LockRange range) {
+  const IoRequest request{file, metadata, stateid, nfs::kShareRead, range};
+  RANGEFS_ASSIGN_OR_RETURN(state, check_io_access(compound, request));
+  return wait_for_io_conflicts(compound, request, state);
 }
 
 }  // namespace rangefs

@@ -1,21 +1,29 @@
 #pragma once
 
-#include "state/model/compound.h"
+// The checks that a READ, WRITE or size change has in common (RFC 8881 section 9.1.2). The caller
+// holds the file's mutex until the I/O is done, so no revocation can come between the two.
+
+#include "state/model/stateids.h"
 
 namespace rangefs {
 
-/// Applies SET_DEADLINE to a change of the data of `file`, whose mutex must be held.
-Status check_write_deadline(const Compound& compound, FileState& file);
+struct IoRequest {
+  FileState& file;
+  const FileMetadata& metadata;
+  nfs::Stateid stateid;
+  uint32_t access = 0;  ///< kShareRead or kShareWrite.
+  LockRange range;
+};
 
-/// Checks the stateid, permissions, share reservations, grace period and delegation for one READ,
-/// WRITE or size change (RFC 8881 section 9.1.2). `access` is kShareRead or kShareWrite, of
-/// `range`. The caller holds the file's mutex until the I/O is done, so no revocation can come
-/// between the two.
-Status authorize_io(Compound& compound, FileState& file, const FileMetadata& metadata,
-                    const nfs::Stateid& stateid, uint32_t access, LockRange range = {});
+/// Checks the stateid and the permissions. The result is empty for an anonymous stateid.
+NfsResult<NamedState> check_io_access(Compound& compound, const IoRequest& request);
 
-/// Call it before the caller changes the file's data.
-Status clear_set_id_bits(Compound& compound, const FileMetadata& metadata);
+/// Checks the grace period, delegations and share reservations. `state` is from `check_io_access`.
+Status wait_for_io_conflicts(Compound& compound, const IoRequest& request, const NamedState& state);
+
+/// Both checks, for a read. A change of data is a DataMutation instead.
+Status admit_read(Compound& compound, FileState& file, const FileMetadata& metadata,
+                  const nfs::Stateid& stateid, LockRange range = {});
 
 /// The range of an I/O of `size` bytes, or of one byte if `size` is 0.
 inline LockRange get_io_range(uint64_t offset, uint64_t size) {

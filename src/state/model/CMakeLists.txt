@@ -1,1 +1,1 @@
-rangefs_add_library(state_model rangefs_wire rangefs_locks rangefs_storage absl::btree)
+rangefs_add_library(state_model rangefs_state_authorization rangefs_locks)

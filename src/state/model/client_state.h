@@ -9,10 +9,11 @@
 #include <mutex>
 #include <set>
 
+#include "state/authorization/credentials.h"
 #include "state/model/changed_files.h"
 #include "state/model/connection.h"
 #include "state/model/inspection.h"
-#include "state/model/permissions.h"
+#include "state/model/result.h"
 #include "state/model/timer_queue.h"
 #include "wire/extensions.h"
 #include "wire/state_types.h"

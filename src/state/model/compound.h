@@ -1,6 +1,6 @@
 #pragma once
 
-#include "state/model/permissions.h"
+#include "state/authorization/permissions.h"
 #include "state/model/server_state.h"
 #include "wire/file_types.h"
 #include "wire/name_types.h"
@@ -89,6 +89,7 @@ struct Compound : std::enable_shared_from_this<Compound> {
   [[nodiscard]] ServerState& get_server() const { return context->server; }
   [[nodiscard]] Store& get_store() const { return context->server.store; }
   [[nodiscard]] Client& get_client() const { return *session->client; }
+  [[nodiscard]] bool has_write_deadline() const { return write_deadline != TimePoint::max(); }
   [[nodiscard]] bool is_past_write_deadline() const { return context->now >= write_deadline; }
   [[nodiscard]] bool is_speculative() const {
     return (name_flags & nfs::kNameSpeculativeOpen) != 0;

@@ -9,6 +9,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/file_security.h"
 #include "locks/lock_table.h"
 #include "locks/yield_policy.h"
 #include "state/model/client_state.h"
@@ -137,18 +138,11 @@ struct AdvanceRecord {
   LogPosition position = 0;
 };
 
-/// Part of the on-disk format.
-struct FilePermissions {
-  uint32_t mode = 0;
-  uint32_t uid = 0;
-  uint32_t gid = 0;
-};
-
 /// A client with a wildcard record may have had the file open before the restart. See
 /// state/recovery/wildcard_records.h.
 struct WildcardCoverage {
-  FilePermissions permissions;  ///< At the restart.
-  bool may_have_locks = true;   ///< Counts in `FileState::grace_count`.
+  FileSecurity permissions;    ///< At the restart.
+  bool may_have_locks = true;  ///< Counts in `FileState::grace_count`.
 };
 
 /// See state/arbitration/record_leases.h.

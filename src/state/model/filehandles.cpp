@@ -91,18 +91,8 @@ NfsResult<FileMetadata> get_searchable_directory(Compound& compound, const Curre
     return Failure{directory.type == FileType::kSymlink ? Status::kSymlink : Status::kNotDir};
   }
   RANGEFS_ASSIGN_OR_RETURN(metadata, compound.get_store().get_metadata(directory.file_id));
-  RANGEFS_RETURN_IF_ERROR(check_search_permission(compound, metadata));
+  RANGEFS_RETURN_IF_ERROR(compound.get_server().authorizer.check_search(compound.caller, metadata));
   return metadata;
-}
-
-Status check_search_permission(const Compound& compound, const FileMetadata& directory) {
-  RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, directory, kMayExecute));
-  ServerState& server = compound.get_server();
-  if (!server.has_volume_parents) return Status::kOk;
-  const std::shared_lock lock{server.volume_mutex};
-  const auto parent = server.volume_parents.find(directory.file_id);
-  if (parent == server.volume_parents.end()) return Status::kOk;
-  return check_permissions(compound.caller, parent->second, kMayExecute);
 }
 
 NfsResult<FileIdentity> decode_filehandle(const ServerState& server, std::string_view bytes) {

@@ -39,7 +39,4 @@ NfsResult<FileMetadata> lookup_child(Compound& compound, FileId directory_id,
 /// The error for opening, locking or doing I/O on a file of this type.
 Status check_regular_file(FileType type);
 
-/// Above a volume, the root group's copy of `directory` must permit the search too.
-Status check_search_permission(const Compound& compound, const FileMetadata& directory);
-
 }  // namespace rangefs

@@ -18,6 +18,11 @@ inline constexpr Status kSuspended{0xffffffff};
 Status convert_error(StoreError error);
 inline Status convert_error(Status status) { return status; }
 
+template <typename T>
+NfsResult<T> convert_result(const StoreResult<T>& result) {
+  return result.map_error([](StoreError error) { return convert_error(error); });
+}
+
 /// Converts to the error of a function that returns either Status or NfsResult.
 struct Failure {
   Status status;

@@ -8,6 +8,7 @@
 #include <shared_mutex>
 
 #include "locks/wait_graph.h"
+#include "state/authorization/authorizer.h"
 #include "state/model/directory_cache_table.h"
 #include "state/model/directory_lease_table.h"
 #include "state/model/file_table.h"
@@ -94,6 +95,7 @@ struct ServerState {
   std::atomic<size_t> upgrade_count = 0;
   TimerQueue timers;
   ShardedStatistics statistics;
+  Authorizer authorizer;
   FileTable files;
   CoveredFiles covered_files;
   LinuxRecords linux_records;
@@ -110,9 +112,6 @@ struct ServerState {
   std::shared_mutex volume_mutex;
   std::map<uint32_t, RemoteVolume> remote_volumes;
   absl::btree_set<FileId> referral_ancestor_ids;
-  /// For each directory above a local volume: its owner and mode in the root group.
-  absl::btree_map<FileId, FileMetadata> volume_parents;
-  std::atomic<bool> has_volume_parents = false;
 
   std::mutex wait_graph_mutex;  ///< Taken with no other mutex held.
   WaitGraph wait_graph;

@@ -1,1 +1,1 @@
-rangefs_add_library(state_operations rangefs_state_arbitration)
+rangefs_add_library(state_operations rangefs_state_mutation)

@@ -1,12 +1,7 @@
 // GETATTR, VERIFY, NVERIFY, SETATTR and ACCESS.
 
-#include "state/access/access_events.h"
-#include "state/arbitration/conflicts.h"
-#include "state/arbitration/io_access.h"
 #include "state/linux_compat/attribute_queries.h"
-#include "state/linux_compat/stale_page_guard.h"
 #include "state/operations/attributes.h"
-#include "state/operations/directory_leases.h"
 #include "state/operations/operations.h"
 
 namespace rangefs {
@@ -69,43 +64,19 @@ Status execute_operation(Compound& compound, const nfs::NVerifyArgs& args) {
 }
 
 Status execute_operation(Compound& compound, const nfs::SetAttrArgs& args) {
-  if (compound.is_past_write_deadline()) return Status::kDelay;
-  Store& store = compound.get_store();
+  const Store& store = compound.get_store();
   RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, args.attributes));
   // An empty update needs no permission, so it must not start a recall.
   if (!args.attributes.mask.has_any()) {
     compound.reply(args.attributes.mask);
     return Status::kOk;
   }
-  MetadataUpdate& update = requested.update;
   std::unique_lock namespace_lock{compound.get_server().namespace_mutex, std::defer_lock};
   if (compound.current.type == FileType::kDirectory) namespace_lock.lock();
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
-
-  RANGEFS_RETURN_IF_ERROR(authorize_update(compound.caller, metadata, update));
-  if ((update.access_time || update.modify_time) && !compound.caller.is_owner_of(metadata)) {
-    if (requested.has_client_time) return Status::kPerm;
-    // The open that authorizes a truncation also authorizes the time that goes with it.
-    if (!update.size)
-      RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, metadata, kMayWrite));
-  }
-  RANGEFS_RETURN_IF_ERROR(update.size ? authorize_io(compound, *file, metadata, args.stateid,
-                                                     nfs::kShareWrite, {*update.size})
-                                      : wait_for_grace_and_recall(compound, *file));
-  if (update.size) {
-    RANGEFS_RETURN_IF_ERROR(guard_truncation(compound, *file, metadata.size, *update.size));
-  }
-  // A client that has cached a directory's entry checks its owner without a request.
-  const FileId owner_parent_id =
-      update.uid && get_directory_id(metadata) != 0 ? metadata.parent_id : 0;
-  RANGEFS_RETURN_IF_ERROR(
-      wait_for_directory_leases(compound, {get_directory_id(metadata), owner_parent_id},
-                                {update.uid || update.gid ? get_directory_id(metadata) : 0}));
-  RANGEFS_ASSIGN_OR_RETURN(position,
-                           store.update_metadata(file->id, update, compound.get_call_record()));
-  record_update(compound, metadata, update);
-  compound.require_durable(position);
+  AttributeMutation mutation{compound, *file, metadata, args.stateid, requested};
+  RANGEFS_RETURN_IF_ERROR(apply_mutation(mutation));
   compound.reply(args.attributes.mask);
   return Status::kOk;
 }
@@ -116,10 +87,12 @@ Status execute_operation(Compound& compound, const nfs::AccessArgs& args) {
   const uint32_t search = is_directory ? nfs::kAccessLookup : nfs::kAccessExecute;
   const uint32_t modify =
       nfs::kAccessModify | nfs::kAccessExtend | (is_directory ? nfs::kAccessDelete : 0);
-  const uint32_t permissions = get_permissions(compound.caller, file);
-  const uint32_t allowed = ((permissions & kMayRead) != 0 ? nfs::kAccessRead : 0) |
-                           ((permissions & kMayWrite) != 0 ? modify : 0) |
-                           ((permissions & kMayExecute) != 0 ? search : 0);
+  const AccessMask permissions =
+      Authorizer::get_allowed_access(compound.caller, get_security(file));
+  const uint32_t allowed =
+      ((permissions & kMayRead) != 0 ? nfs::kAccessRead : 0) |
+      ((permissions & kMayWrite) != 0 ? modify : 0) |
+      ((permissions & (is_directory ? kMaySearch : kMayExecute)) != 0 ? search : 0);
   compound.reply(
       nfs::AccessResult{args.access & (nfs::kAccessRead | modify | search), args.access & allowed});
   return Status::kOk;

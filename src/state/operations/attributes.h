@@ -2,7 +2,7 @@
 
 // Conversion between stored metadata and NFS attributes.
 
-#include "state/model/compound.h"
+#include "state/mutation/attribute_mutation.h"
 
 namespace rangefs {
 
@@ -16,11 +16,6 @@ Status check_readable(const nfs::Bitmap& mask);
 /// Whether `mask` asks a referral only for what it has (RFC 8881 section 11.4.1).
 bool is_referral_request(const nfs::Bitmap& mask);
 
-struct RequestedUpdate {
-  MetadataUpdate update;
-  bool has_client_time = false;  ///< Setting a time other than the present requires ownership.
-};
-
-NfsResult<RequestedUpdate> decode_update(Store& store, const nfs::EncodedAttributes& encoded);
+NfsResult<RequestedUpdate> decode_update(const Store& store, const nfs::EncodedAttributes& encoded);
 
 }  // namespace rangefs

@@ -34,12 +34,6 @@ void require_durable_entries(Compound& compound, FileId directory_id) {
 }
 
 template <typename Args>
-bool may_record_change(const Args& /*args*/) {
-  return Args::kOp == Op::kRemove || Args::kOp == Op::kRename || Args::kOp == Op::kSetAttr;
-}
-bool may_record_change(const nfs::OpenArgs& args) { return args.create.has_value(); }
-
-template <typename Args>
 Status decode_and_execute(Compound& compound, XdrReader& reader, bool needs_file) {
   Args args;
   if (!reader(args)) return Status::kBadXdr;
@@ -50,10 +44,6 @@ Status decode_and_execute(Compound& compound, XdrReader& reader, bool needs_file
       uses_file && !compound.has_full_access ? authorize_operation(compound, args) : Status::kOk;
   const FileId directory_id =
       needs_file && compound.current.type == FileType::kDirectory ? compound.current.file_id : 0;
-  if (status == Status::kOk && may_record_change(args) &&
-      compound.get_server().observer.has_backlog()) {
-    return Status::kDelay;
-  }
   if (status == Status::kOk) status = execute_operation(compound, args);
   if (directory_id != 0) require_durable_entries(compound, directory_id);
   if (status != Status::kOk) record_if_refused(compound, Args::kOp, status, get_entry_name(args));

@@ -1,23 +1,15 @@
 // CREATE, LINK, REMOVE, RENAME, READDIR and READLINK.
 
-#include "state/access/access_events.h"
 #include "state/access/authorization.h"
-#include "state/arbitration/access_review.h"
-#include "state/arbitration/conflicts.h"
-#include "state/arbitration/holders.h"
 #include "state/linux_compat/attribute_queries.h"
-#include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
+#include "state/mutation/name_mutations.h"
 #include "state/operations/attributes.h"
-#include "state/operations/directory_leases.h"
 #include "state/operations/operations.h"
 
 namespace rangefs {
 namespace {
 
-/// A mount looks a name up and then uses the filehandle, and the kernel repeats that only once. A
-/// replaced file is therefore kept for the system calls that had already found it.
-constexpr Duration kReplacedFileRetention = std::chrono::seconds{2};
 constexpr size_t kMaxSymlinkSize = 4095;
 /// The smallest encoded directory entry with attributes, and the most entries in one reply.
 constexpr size_t kMinEntrySize = 28;
@@ -28,35 +20,6 @@ constexpr size_t kMaxEntryCount = 512;
 nfs::ChangeInfo get_change_info(Compound& compound, const FileMetadata& directory) {
   return {false, directory.change,
           compound.get_store().get_metadata(directory.file_id).value_or(directory).change};
-}
-
-/// Locks a file whose name is about to change, once no delegation of it can remain.
-NfsResult<LockedFile> lock_for_name_change(Compound& compound, const FileMetadata& metadata) {
-  LockedFile file = compound.get_server().files.lock_file(metadata.file_id);
-  RANGEFS_RETURN_IF_ERROR(wait_for_grace_and_recall(compound, *file));
-  return file;
-}
-
-/// Like `lock_for_name_change`, for a name that will be removed.
-NfsResult<LockedFile> lock_for_unlink(Compound& compound, const FileMetadata& directory,
-                                      const FileMetadata& metadata) {
-  RANGEFS_RETURN_IF_ERROR(check_unlink_permissions(compound.caller, directory, metadata));
-  // Only the administrator changes the volume map.
-  if (metadata.volume_id != directory.volume_id) return Failure{Status::kXDev};
-  if (metadata.type == FileType::kDirectory) {
-    ServerState& server = compound.get_server();
-    const std::shared_lock lock{server.volume_mutex};
-    if (server.referral_ancestor_ids.contains(metadata.file_id)) return Failure{Status::kPerm};
-  }
-  return lock_for_name_change(compound, metadata);
-}
-
-/// A file without a name is deleted when its last state is released.
-void handle_removed_name(Compound& compound, FileState& file, FileId directory_id,
-                         std::string_view name) {
-  const auto metadata = compound.get_store().get_metadata(file.id);
-  file.is_orphan = metadata && metadata->link_count == 0;
-  review_removed_name(compound, file, directory_id, name);
 }
 
 bool has_flag(const Compound& compound, uint32_t flag) { return (compound.name_flags & flag) != 0; }
@@ -80,9 +43,8 @@ NfsResult<FileMetadata> get_modified_directory(Compound& compound, const Current
   return get_parent_directory(compound, directory, name);
 }
 
-Status finish_dry_run(Compound& compound, const auto& result) {
-  compound.reply(result);
-  return Status::kOk;
+Status apply_or_recall(const Compound& compound, NameMutation& mutation) {
+  return has_flag(compound, nfs::kNameDryRun) ? mutation.recall_only() : apply_mutation(mutation);
 }
 
 }  // namespace
@@ -99,7 +61,6 @@ Status execute_operation(Compound& compound, const nfs::ExpectDirectoryArgs& arg
 }
 
 Status execute_operation(Compound& compound, const nfs::CreateArgs& args) {
-  if (compound.is_past_write_deadline()) return Status::kDelay;
   if (args.type <= nfs::FileKind::kRegular || args.type > nfs::FileKind::kFifo) {
     return Status::kBadType;
   }
@@ -109,54 +70,42 @@ Status execute_operation(Compound& compound, const nfs::CreateArgs& args) {
     }
     if (args.symlink_target.size() > kMaxSymlinkSize) return Status::kNameTooLong;
   }
-  Store& store = compound.get_store();
+  const Store& store = compound.get_store();
   RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, args.attributes));
   if (requested.update.size) return Status::kInval;
-  NewFile file{.type = nfs::convert_file_type<FileType>(args.type),
-               .metadata = requested.update,
-               .symlink_target = args.symlink_target,
-               .device_major = args.device.major_number,
-               .device_minor = args.device.minor_number};
+  const NewFile file{.type = nfs::convert_file_type<FileType>(args.type),
+                     .metadata = requested.update,
+                     .symlink_target = args.symlink_target,
+                     .device_major = args.device.major_number,
+                     .device_minor = args.device.minor_number};
 
   const std::scoped_lock lock{compound.get_server().namespace_mutex};
   RANGEFS_ASSIGN_OR_RETURN(directory,
                            get_modified_directory(compound, compound.current, args.name));
   if (store.lookup_name(directory.file_id, args.name)) return Status::kExist;
-  RANGEFS_RETURN_IF_ERROR(authorize_creation(compound.caller, directory, file));
-  RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(compound, {directory.file_id}));
-  RANGEFS_ASSIGN_OR_RETURN(
-      created, store.create_file(directory.file_id, args.name, file, compound.get_call_record()));
-  compound.require_durable(created.position);
+  CreateMutation mutation{compound, {directory, args.name}, file};
+  RANGEFS_RETURN_IF_ERROR(apply_mutation(mutation));
   compound.reply(nfs::CreateResult{get_change_info(compound, directory), args.attributes.mask});
-  set_current_file(compound, created.metadata);
+  set_current_file(compound, mutation.get_created_file());
   return Status::kOk;
 }
 
 Status execute_operation(Compound& compound, const nfs::LinkArgs& args) {
-  if (compound.is_past_write_deadline()) return Status::kDelay;
   RANGEFS_RETURN_IF_ERROR(check_saved_file(compound));
-  Store& store = compound.get_store();
+  const Store& store = compound.get_store();
   const std::scoped_lock lock{compound.get_server().namespace_mutex};
   RANGEFS_ASSIGN_OR_RETURN(directory,
                            get_modified_directory(compound, compound.current, args.name));
   RANGEFS_ASSIGN_OR_RETURN(source, store.get_metadata(compound.saved.file_id));
   if (source.type == FileType::kDirectory) return Status::kIsDir;
   if (source.link_count == 0) return Status::kNoEnt;
-  RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, directory, kMayWrite));
-  RANGEFS_RETURN_IF_ERROR(check_io_permissions(compound.caller, source, nfs::kShareBoth));
-  RANGEFS_ASSIGN_OR_RETURN(file, lock_for_name_change(compound, source));
-  if (has_flag(compound, nfs::kNameDryRun)) return finish_dry_run(compound, nfs::ChangeInfo{});
-  RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(compound, {directory.file_id}));
-  RANGEFS_ASSIGN_OR_RETURN(position, store.link_file(file->id, directory.file_id, args.name,
-                                                     compound.get_call_record()));
-  compound.require_durable(position);
+  LinkMutation mutation{compound, {directory, args.name}, source};
+  RANGEFS_RETURN_IF_ERROR(apply_or_recall(compound, mutation));
   compound.reply(get_change_info(compound, directory));
   return Status::kOk;
 }
 
 Status execute_operation(Compound& compound, const nfs::RemoveArgs& args) {
-  if (compound.is_past_write_deadline()) return Status::kDelay;
-  Store& store = compound.get_store();
   const std::scoped_lock lock{compound.get_server().namespace_mutex};
   RANGEFS_ASSIGN_OR_RETURN(directory,
                            get_modified_directory(compound, compound.current, args.name));
@@ -165,24 +114,14 @@ Status execute_operation(Compound& compound, const nfs::RemoveArgs& args) {
   const bool is_directory = metadata.type == FileType::kDirectory;
   if (is_directory && has_flag(compound, nfs::kNameRejectDirectory)) return Status::kIsDir;
   if (!is_directory && has_flag(compound, nfs::kNameRequireDirectory)) return Status::kNotDir;
-  RANGEFS_ASSIGN_OR_RETURN(file, lock_for_unlink(compound, directory, metadata));
-  if (has_flag(compound, nfs::kNameDryRun)) return finish_dry_run(compound, nfs::ChangeInfo{});
-  if (has_share_conflict(compound, *file, nfs::kShareWrite, 0)) return Status::kFileOpen;
-  RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(
-      compound, {directory.file_id, get_directory_id(metadata)}, {get_directory_id(metadata)}));
-  RANGEFS_ASSIGN_OR_RETURN(
-      position, store.remove_entry(directory.file_id, args.name, compound.get_call_record()));
-  record_removal(compound, directory.file_id, args.name);
-  handle_removed_name(compound, *file, directory.file_id, args.name);
-  compound.require_durable(position);
+  RemoveMutation mutation{compound, {directory, args.name}, metadata};
+  RANGEFS_RETURN_IF_ERROR(apply_or_recall(compound, mutation));
   compound.reply(get_change_info(compound, directory));
   return Status::kOk;
 }
 
 Status execute_operation(Compound& compound, const nfs::RenameArgs& args) {
-  if (compound.is_past_write_deadline()) return Status::kDelay;
   RANGEFS_RETURN_IF_ERROR(check_saved_file(compound));
-  Store& store = compound.get_store();
   const std::scoped_lock lock{compound.get_server().namespace_mutex};
   RANGEFS_ASSIGN_OR_RETURN(source_directory,
                            get_modified_directory(compound, compound.saved, args.source_name));
@@ -194,48 +133,16 @@ Status execute_operation(Compound& compound, const nfs::RenameArgs& args) {
   const auto target = lookup_child(compound, target_directory.file_id, args.target_name);
   RANGEFS_RETURN_IF_ERROR(check_expected_directory(compound, target ? target->file_id : 0));
   if (target && has_flag(compound, nfs::kNameNoReplace)) return Status::kExist;
-  RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, target_directory, kMayWrite));
-  if (source.type == FileType::kDirectory && source_directory.file_id != target_directory.file_id) {
-    RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, source, kMayWrite));
-  }
-
-  // RFC 8881 section 18.26.3: renaming a file onto itself does nothing.
-  if (!target || target->file_id != source.file_id) {
-    auto locked_source = lock_for_unlink(compound, source_directory, source);
-    // The two files are recalled concurrently, so that their waits do not add up.
-    if (!locked_source && compound.has_waited_for_recall && target &&
-        check_unlink_permissions(compound.caller, target_directory, *target) == Status::kOk) {
-      begin_metadata_recalls(compound, *compound.get_server().files.lock_file(target->file_id));
-    }
-    RANGEFS_ASSIGN_OR_RETURN(source_file, std::move(locked_source));
-    RANGEFS_ASSIGN_OR_RETURN(
-        target_file, target ? lock_for_unlink(compound, target_directory, *target) : LockedFile{});
-    if (has_flag(compound, nfs::kNameDryRun)) return finish_dry_run(compound, nfs::RenameResult{});
-    for (const LockedFile* file : {&source_file, &target_file}) {
-      if (*file && has_share_conflict(compound, **file, nfs::kShareWrite, 0)) {
-        return Status::kFileOpen;
-      }
-    }
-    const FileId replaced_id = target ? get_directory_id(*target) : 0;
-    RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(
-        compound,
-        {source_directory.file_id, target_directory.file_id, get_directory_id(source), replaced_id},
-        {get_directory_id(source), replaced_id}));
-    compound.get_server().directory_leases.copy_lease(
-        source_directory.file_id, target_directory.file_id, compound.get_client().serial);
-    RANGEFS_ASSIGN_OR_RETURN(
-        position,
-        store.rename_entry(source_directory.file_id, args.source_name, target_directory.file_id,
-                           args.target_name, compound.get_call_record()));
-    record_rename(compound, args, target.has_value());
-    handle_removed_name(compound, *source_file, source_directory.file_id, args.source_name);
-    if (target_file) {
-      handle_removed_name(compound, *target_file, target_directory.file_id, args.target_name);
-      if (target_file->is_orphan) {
-        reserve_file(compound.get_server(), *target_file, 0, kReplacedFileRetention);
-      }
-    }
-    compound.require_durable(position);
+  if (target && target->file_id == source.file_id) {
+    // RFC 8881 section 18.26.3: renaming a file onto itself does nothing.
+    RANGEFS_RETURN_IF_ERROR(check_move_permissions(compound.caller, source, target_directory));
+  } else {
+    RenameMutation mutation{compound,
+                            {source_directory, args.source_name},
+                            source,
+                            {target_directory, args.target_name},
+                            target ? &*target : nullptr};
+    RANGEFS_RETURN_IF_ERROR(apply_or_recall(compound, mutation));
   }
   compound.reply(nfs::RenameResult{get_change_info(compound, source_directory),
                                    get_change_info(compound, target_directory)});
@@ -246,11 +153,13 @@ Status execute_operation(Compound& compound, const nfs::ReadDirArgs& args) {
   if (compound.current.type != FileType::kDirectory) return Status::kNotDir;
   if (args.cookie == 1 || args.cookie == 2) return Status::kBadCookie;
   RANGEFS_RETURN_IF_ERROR(check_readable(args.mask));
-  Store& store = compound.get_store();
+  const Store& store = compound.get_store();
   RANGEFS_ASSIGN_OR_RETURN(directory, store.get_metadata(compound.current.file_id));
-  RANGEFS_RETURN_IF_ERROR(check_permissions(compound.caller, directory, kMayRead));
+  RANGEFS_RETURN_IF_ERROR(
+      Authorizer::check_access(compound.caller, get_security(directory), kMayRead));
   // Attributes include filehandles, which only search permission may reveal.
-  const bool may_search = check_search_permission(compound, directory) == Status::kOk;
+  const bool may_search =
+      compound.get_server().authorizer.check_search(compound.caller, directory) == Status::kOk;
   const nfs::Bitmap mask = may_search
                                ? args.mask
                                : args.mask & nfs::Bitmap{nfs::Attr::kType, nfs::Attr::kFileid,

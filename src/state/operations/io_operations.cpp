@@ -2,12 +2,10 @@
 
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/io_access.h"
-#include "state/delegation/delegations.h"
-#include "state/linux_compat/delayed_writes.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
-#include "state/model/stateids.h"
+#include "state/mutation/data_mutations.h"
 #include "state/operations/operations.h"
 #include "state/recovery/call_records.h"
 #include "state/recovery/grace.h"
@@ -27,68 +25,15 @@ bool needs_durable_data(const Compound& compound, const FileState& file) {
   return file.delegations.find_kind(compound.get_client()) == DelegationKind::kRanges;
 }
 
-/// The times of a file after a resend. Another client's later change may have preceded it.
-WriteTimes merge_times(const FileMetadata& metadata, const WriteTimes& resent) {
-  if (resent.change_time >= metadata.change_time) return resent;
-  return {std::max(metadata.modify_time, resent.modify_time), metadata.change_time};
-}
-
-Status store_data(Compound& compound, const FileMetadata& metadata, uint64_t offset,
-                  std::string_view data, bool is_stable) {
-  Store& store = compound.get_store();
-  std::optional<WriteTimes> times;
-  if (compound.resend_times) times = merge_times(metadata, *compound.resend_times);
-  const auto position = store.write_file(metadata.file_id, offset, data, compound.get_call_record(),
-                                         times ? &*times : nullptr);
-  if (!position && position.error() == StoreError::kWouldBlock) {
-    if (!try_reserve_memory(compound)) return Status::kDelay;
-    store.call_when_writable(make_wake_callback(compound));
-    return kSuspended;
-  }
-  if (!position) return convert_error(position.error());
-  if (is_stable) compound.require_durable(*position);
-  return Status::kOk;
-}
-
-Status store_guarded_data(Compound& compound, FileState& file, const FileMetadata& metadata,
-                          const nfs::WriteArgs& args, std::string_view data, bool is_stable) {
-  const auto state = find_state(compound, file, resolve_current_stateid(compound, args.stateid));
-  RANGEFS_ASSIGN_OR_RETURN(
-      parts, guard_write(compound, file, state ? state->lock : nullptr, args.offset, data));
-  for (const ByteSpan part : parts) {
-    RANGEFS_RETURN_IF_ERROR(
-        store_data(compound, metadata, part.offset,
-                   data.substr(part.offset - args.offset, part.end - part.offset), is_stable));
-  }
-  for (const ByteSpan part : parts) forget_extents(compound, file, part);
-  return Status::kOk;
-}
-
 /// Appends a WriteResult to the reply.
 Status write_data(Compound& compound, FileState& file, const FileMetadata& metadata,
                   const nfs::WriteArgs& args) {
   if (args.stability > nfs::Stability::kFileSync) return Status::kBadXdr;
-  const LockRange range = get_io_range(args.offset, args.data.size());
-  RANGEFS_RETURN_IF_ERROR(check_write_retry(compound, file, range, args.data));
-  const Status status =
-      authorize_io(compound, file, metadata, args.stateid, nfs::kShareWrite, range);
-  record_write_attempt(compound, file, range, args.data, status);
-  RANGEFS_RETURN_IF_ERROR(status);
-
-  const std::string_view data = args.data.substr(0, kMaxIoSize);
-  const bool is_stable =
-      args.stability != nfs::Stability::kUnstable ||
-      !admit_unstable_write(compound, file, get_io_range(args.offset, data.size()));
-  if (!data.empty()) {
-    RANGEFS_RETURN_IF_ERROR(clear_set_id_bits(compound, metadata));
-    RANGEFS_RETURN_IF_ERROR(
-        file.stale_pages ? store_guarded_data(compound, file, metadata, args, data, is_stable)
-                         : store_data(compound, metadata, args.offset, data, is_stable));
-  }
-  compound.reply(nfs::WriteResult{static_cast<uint32_t>(data.size()),
-                                  is_stable ? nfs::Stability::kFileSync : nfs::Stability::kUnstable,
-                                  compound.get_server().write_verifier});
-  compound.add_statistic(&ServerStatistics::written_bytes, data.size());
+  WriteMutation mutation{compound, file, metadata, args};
+  RANGEFS_RETURN_IF_ERROR(apply_mutation(mutation));
+  const nfs::WriteResult result = mutation.get_result();
+  compound.reply(result);
+  compound.add_statistic(&ServerStatistics::written_bytes, result.count);
   return Status::kOk;
 }
 
@@ -98,8 +43,8 @@ Status execute_operation(Compound& compound, const nfs::ReadArgs& args) {
   Store& store = compound.get_store();
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
-  RANGEFS_RETURN_IF_ERROR(authorize_io(compound, *file, metadata, args.stateid, nfs::kShareRead,
-                                       get_io_range(args.offset, args.count)));
+  RANGEFS_RETURN_IF_ERROR(
+      admit_read(compound, *file, metadata, args.stateid, get_io_range(args.offset, args.count)));
   RANGEFS_RETURN_IF_ERROR(check_restore_mark_for_read(*file, compound.get_client()));
 
   XdrWriter& reply = compound.reply;

@@ -247,7 +247,8 @@ Status execute_operation(Compound& compound, const nfs::LockTArgs& args) {
   Client& client = compound.get_client();
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(metadata, compound.get_store().get_metadata(file->id));
-  if (file->find_holder(client) == nullptr && get_permissions(compound.caller, metadata) == 0 &&
+  if (file->find_holder(client) == nullptr &&
+      Authorizer::get_allowed_access(compound.caller, get_security(metadata)) == 0 &&
       !compound.caller.is_owner_of(metadata)) {
     return Status::kAccess;
   }

@@ -1,22 +1,19 @@
 // OPEN, OPEN_DOWNGRADE and CLOSE (RFC 8881 sections 18.16, 18.18 and 18.2).
 
-#include "state/access/access_events.h"
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/holders.h"
-#include "state/arbitration/io_access.h"
 #include "state/arbitration/record_leases.h"
 #include "state/delegation/delegations.h"
 #include "state/delegation/recalls.h"
 #include "state/linux_compat/lock_users.h"
 #include "state/linux_compat/resent_writes.h"
-#include "state/linux_compat/stale_page_guard.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
+#include "state/mutation/data_mutations.h"
+#include "state/mutation/name_mutations.h"
 #include "state/operations/attributes.h"
-#include "state/operations/directory_leases.h"
 #include "state/operations/operations.h"
 #include "state/recovery/grace.h"
-#include "state/session/change_reports.h"
 #include "state/session/state_limits.h"
 
 namespace rangefs {
@@ -43,10 +40,10 @@ uint64_t get_create_verifier(const Compound& compound, const nfs::CreateHow& cre
 
 NfsResult<OpenTarget> create_or_find_file(Compound& compound, const FileMetadata& directory,
                                           std::string_view name, const nfs::CreateHow& create) {
-  Store& store = compound.get_store();
+  const Store& store = compound.get_store();
   RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, create.attributes));
-  NewFile new_file{.metadata = requested.update,
-                   .create_verifier = get_create_verifier(compound, create)};
+  const NewFile new_file{.metadata = requested.update,
+                         .create_verifier = get_create_verifier(compound, create)};
   const std::scoped_lock lock{compound.get_server().namespace_mutex};
   const auto existing = lookup_child(compound, directory.file_id, name);
   if (existing) {
@@ -61,14 +58,10 @@ NfsResult<OpenTarget> create_or_find_file(Compound& compound, const FileMetadata
     return OpenTarget{.file_id = existing->file_id, .must_truncate = requested.update.size == 0};
   }
   if (existing.error() != Status::kNoEnt) return Failure{existing.error()};
-  RANGEFS_RETURN_IF_ERROR(authorize_creation(compound.caller, directory, new_file));
-  RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(compound, {directory.file_id}));
-  if (compound.is_past_write_deadline()) return Failure{Status::kDelay};
-  RANGEFS_ASSIGN_OR_RETURN(
-      created, store.create_file(directory.file_id, name, new_file, compound.get_call_record()));
-  compound.require_durable(created.position);
-  compound.progress.created_file_id = created.metadata.file_id;
-  return OpenTarget{.file_id = created.metadata.file_id, .is_created = true};
+  CreateMutation mutation{compound, {directory, name}, new_file};
+  RANGEFS_RETURN_IF_ERROR(apply_mutation(mutation));
+  compound.progress.created_file_id = mutation.get_created_file().file_id;
+  return OpenTarget{.file_id = compound.progress.created_file_id, .is_created = true};
 }
 
 /// True if an earlier attempt of this tagged call created the current file.
@@ -85,7 +78,7 @@ NfsResult<OpenTarget> find_target(Compound& compound, const nfs::OpenArgs& args)
                       .is_created = is_created_by_call(compound)};
   RANGEFS_ASSIGN_OR_RETURN(directory,
                            get_parent_directory(compound, compound.current, args.claim.name));
-  Store& store = compound.get_store();
+  const Store& store = compound.get_store();
   if (!args.create) {
     RANGEFS_ASSIGN_OR_RETURN(file_id, store.lookup_name(directory.file_id, args.claim.name));
     return OpenTarget{.file_id = file_id,
@@ -219,17 +212,9 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
                                   nfs::kOpenResultMayNotifyLock};
   FileMetadata opened = metadata;
   if (target.must_truncate) {
-    RANGEFS_RETURN_IF_ERROR(check_write_deadline(compound, file));
-    RANGEFS_RETURN_IF_ERROR(guard_truncation(compound, file, metadata.size, 0));
-    report_change(compound, file, /*may_resize=*/true);
-    Store& store = compound.get_store();
-    RANGEFS_ASSIGN_OR_RETURN(
-        position, store.update_metadata(
-                      file.id, {.mode = get_mode_after_write(compound.caller, metadata), .size = 0},
-                      compound.get_call_record()));
-    compound.require_durable(position);
-    record_update(compound, metadata, {.size = 0});
-    opened = store.get_metadata(file.id).value_or(metadata);
+    OpenTruncation truncation{compound, file, metadata};
+    RANGEFS_RETURN_IF_ERROR(apply_mutation(truncation));
+    opened = compound.get_store().get_metadata(file.id).value_or(metadata);
     result.attributes_set = {nfs::Attr::kSize};
   } else if (target.is_created && args.create) {
     result.attributes_set = args.create->attributes.mask;

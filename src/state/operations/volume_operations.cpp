@@ -1,7 +1,5 @@
 // The private operations of wire/volume_types.h.
 
-#include <sys/stat.h>
-
 #include <map>
 
 #include "state/access/authorization.h"
@@ -17,11 +15,10 @@ constexpr size_t kMaxListSize = size_t{512} << 10;
 /// Whether a LOOKUP of each name on the path would succeed for every user of this connection, and
 /// end at the referral. The client skips those lookups.
 bool is_reachable_by_all(Compound& compound, const RemoteVolume& volume) {
-  constexpr uint32_t kSearchableByAll = S_IXUSR | S_IXGRP | S_IXOTH;
   const Store& store = compound.get_store();
   StoreResult<FileMetadata> file = store.get_metadata(kRootFileId);
   for (const std::string& name : volume.path) {
-    if (!file || (file->mode & kSearchableByAll) != kSearchableByAll) return false;
+    if (!file || !is_searchable_by_all(get_security(*file))) return false;
     file = store.get_metadata(store.lookup_name(file->file_id, name).value_or(0));
   }
   return file && file->volume_id == volume.volume_id &&

@@ -23,7 +23,7 @@ struct StoredWildcard {
 
 struct StoredCoveredFile {
   FileId file_id = 0;
-  FilePermissions permissions;
+  FileSecurity permissions;
 };
 
 /// Reclaims and revocations change which files have one entry, so a second restart needs a list.
@@ -34,7 +34,7 @@ struct StoredFileList {
   std::vector<StoredCoveredFile> files;
 };
 
-void cover_file(ServerState& server, FileState& file, const FilePermissions& permissions) {
+void cover_file(ServerState& server, FileState& file, const FileSecurity& permissions) {
   file.coverage = WildcardCoverage{permissions};
   add_grace_reference(server, file);
   server.covered_files.file_ids.push_back(file.id);

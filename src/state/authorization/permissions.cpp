@@ -1,12 +1,13 @@
-#include "state/model/permissions.h"
+#include "state/authorization/permissions.h"
 
 #include <sys/stat.h>
-
-#include <algorithm>
 
 #include "wire/state_types.h"
 
 namespace rangefs {
+
+using nfs::Status;
+
 namespace {
 
 /// As on Linux, S_ISGID without S_IXGRP stays if `caller` is root or a member of the file's group.
@@ -16,39 +17,15 @@ uint32_t clear_set_id_bits(const Credentials& caller, const FileMetadata& file) 
   return file.mode & ~(keeps_group_bit ? S_ISUID : S_ISUID | S_ISGID);
 }
 
+Status check_access(const Credentials& caller, const FileMetadata& file, AccessMask required) {
+  return Authorizer::check_access(caller, get_security(file), required);
+}
+
 }  // namespace
-
-bool Credentials::is_in_group(uint32_t group) const {
-  if (group == kNoGroup) return false;
-  return group == gid || std::find(groups.begin(), groups.end(), group) != groups.end();
-}
-
-Credentials make_credentials(const AuthSys& credential) {
-  return {credential.uid, credential.gid, {credential.groups.begin(), credential.groups.end()}};
-}
-
-void squash_root(Credentials& caller) {
-  if (caller.uid == 0) caller.uid = Credentials::kNobody;
-  if (caller.gid == 0) caller.gid = Credentials::kNobody;
-  std::replace(caller.groups.begin(), caller.groups.end(), 0U, Credentials::kNobody);
-}
-
-uint32_t get_permissions(const Credentials& caller, const FileMetadata& file) {
-  if (caller.is_root()) {
-    const bool may_execute = file.type == FileType::kDirectory || (file.mode & 0111) != 0;
-    return (kMayRead | kMayWrite | (may_execute ? kMayExecute : 0)) & caller.permission_mask;
-  }
-  if (caller.uid == file.uid) return file.mode >> 6 & caller.permission_mask;
-  return (caller.is_in_group(file.gid) ? file.mode >> 3 : file.mode) & caller.permission_mask;
-}
-
-Status check_permissions(const Credentials& caller, const FileMetadata& file, uint32_t required) {
-  return (get_permissions(caller, file) & required) == required ? Status::kOk : Status::kAccess;
-}
 
 Status check_open_permissions(const Credentials& caller, const FileMetadata& file,
                               uint32_t share_access) {
-  const uint32_t permissions = get_permissions(caller, file);
+  const AccessMask permissions = Authorizer::get_allowed_access(caller, get_security(file));
   uint32_t allowed = 0;
   if ((permissions & (kMayRead | kMayExecute)) != 0) allowed |= nfs::kShareRead;
   if ((permissions & kMayWrite) != 0) allowed |= nfs::kShareWrite;
@@ -64,12 +41,27 @@ Status check_io_permissions(const Credentials& caller, const FileMetadata& file,
                                   : check_open_permissions(caller, file, share_access);
 }
 
+Status check_link_permissions(const Credentials& caller, const FileMetadata& directory) {
+  return check_access(caller, directory, kMayWrite | kMaySearch);
+}
+
 Status check_unlink_permissions(const Credentials& caller, const FileMetadata& directory,
                                 const FileMetadata& file) {
-  RANGEFS_RETURN_IF_ERROR(check_permissions(caller, directory, kMayWrite | kMayExecute));
+  if (check_access(caller, directory, kMayWrite | kMaySearch) != Status::kOk)
+    return Status::kAccess;
   const bool is_sticky = (directory.mode & S_ISVTX) != 0;
   return !is_sticky || caller.is_owner_of(directory) || caller.is_owner_of(file) ? Status::kOk
                                                                                  : Status::kPerm;
+}
+
+Status check_move_permissions(const Credentials& caller, const FileMetadata& file,
+                              const FileMetadata& target_directory) {
+  // A directory that gets another parent has its ".." entry changed.
+  if (file.type == FileType::kDirectory && file.parent_id != target_directory.file_id &&
+      check_access(caller, file, kMayWrite) != Status::kOk) {
+    return Status::kAccess;
+  }
+  return check_link_permissions(caller, target_directory);
 }
 
 Status authorize_update(const Credentials& caller, const FileMetadata& file,
@@ -80,7 +72,7 @@ Status authorize_update(const Credentials& caller, const FileMetadata& file,
     // Clients clear set-ID bits with SETATTR before they write, which any writer may do.
     const bool is_set_id_clearing = update.mode &&
                                     update.mode == get_mode_after_write(caller, file) &&
-                                    (get_permissions(caller, file) & kMayWrite) != 0;
+                                    check_access(caller, file, kMayWrite) == Status::kOk;
     const bool requires_owner = changes_ownership || (update.mode && !is_set_id_clearing);
     if (requires_owner && !caller.is_owner_of(file)) return Status::kPerm;
     if (update.uid && *update.uid != file.uid) return Status::kPerm;
@@ -98,8 +90,16 @@ Status authorize_update(const Credentials& caller, const FileMetadata& file,
   return Status::kOk;
 }
 
+Status check_time_permissions(const Credentials& caller, const FileMetadata& file,
+                              const MetadataUpdate& update, bool has_client_time) {
+  if ((!update.access_time && !update.modify_time) || caller.is_owner_of(file)) return Status::kOk;
+  if (has_client_time) return Status::kPerm;
+  // The open that authorizes a truncation also authorizes the time that goes with it.
+  return update.size ? Status::kOk : check_access(caller, file, kMayWrite);
+}
+
 Status authorize_creation(const Credentials& caller, const FileMetadata& directory, NewFile& file) {
-  RANGEFS_RETURN_IF_ERROR(check_permissions(caller, directory, kMayWrite | kMayExecute));
+  if (check_link_permissions(caller, directory) != Status::kOk) return Status::kAccess;
   const bool is_device =
       file.type == FileType::kBlockDevice || file.type == FileType::kCharacterDevice;
   if (is_device && !caller.is_root()) return Status::kPerm;
@@ -112,7 +112,9 @@ Status authorize_creation(const Credentials& caller, const FileMetadata& directo
   MetadataUpdate& metadata = file.metadata;
   if (file.type == FileType::kSymlink) metadata.mode = 0777;
   if (!metadata.mode) metadata.mode = is_directory ? 0700 : 0600;
-  RANGEFS_RETURN_IF_ERROR(authorize_update(caller, defaults, metadata));
+  if (const Status status = authorize_update(caller, defaults, metadata); status != Status::kOk) {
+    return status;
+  }
   if (is_directory && inherits_group) *metadata.mode |= S_ISGID;
   metadata.uid = metadata.uid.value_or(defaults.uid);
   metadata.gid = metadata.gid.value_or(defaults.gid);

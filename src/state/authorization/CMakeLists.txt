@@ -1,0 +1,1 @@
+rangefs_add_library(state_authorization rangefs_wire rangefs_storage absl::btree)

@@ -1,0 +1,1 @@
+rangefs_add_library(state_mutation rangefs_state_arbitration)

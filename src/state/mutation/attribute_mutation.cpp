@@ -1,0 +1,42 @@
+#include "state/mutation/attribute_mutation.h"
+
+#include "state/access/access_events.h"
+#include "state/arbitration/conflicts.h"
+#include "state/arbitration/directory_recalls.h"
+
+namespace rangefs {
+
+Status AttributeMutation::check_access() {
+  const Credentials& caller = compound_.caller;
+  const FileMetadata& metadata = request_.metadata;
+  RANGEFS_RETURN_IF_ERROR(authorize_update(caller, metadata, update_));
+  RANGEFS_RETURN_IF_ERROR(check_time_permissions(caller, metadata, update_, has_client_time_));
+  return update_.size ? DataMutation::check_access() : Status::kOk;
+}
+
+Status AttributeMutation::wait_for_conflicts() {
+  const FileMetadata& metadata = request_.metadata;
+  if (update_.size) {
+    RANGEFS_RETURN_IF_ERROR(DataMutation::wait_for_conflicts());
+    return guard_truncation(compound_, request_.file, metadata.size, *update_.size);
+  }
+  RANGEFS_RETURN_IF_ERROR(wait_for_grace_and_recall(compound_, request_.file));
+  if (metadata.type != FileType::kDirectory) return Status::kOk;
+  // A client that has cached a directory's entry checks its owner without a request.
+  return wait_for_directory_leases(compound_,
+                                   {metadata.file_id, update_.uid ? metadata.parent_id : 0},
+                                   {update_.uid || update_.gid ? metadata.file_id : 0});
+}
+
+MutationEffects AttributeMutation::plan_effects() {
+  MutationEffects effects = update_.size ? DataMutation::plan_effects() : MutationEffects{};
+  effects.audit_events = describe_update(compound_, request_.metadata, update_);
+  return effects;
+}
+
+NfsResult<LogPosition> AttributeMutation::change_store(Store& store) {
+  return convert_result(
+      store.update_metadata(request_.file.id, update_, compound_.get_call_record()));
+}
+
+}  // namespace rangefs
