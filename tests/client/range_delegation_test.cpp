@@ -293,6 +293,25 @@ TEST_F(LockLimitTest, ALocalLockPastTheLimitIsRefusedAndTheOthersSurviveARecall)
   EXPECT_TRUE(files[1].lock({get_record(4 * granted_count)}));
 }
 
+TEST_F(LockLimitTest, QueuedLocksPastTheLimitAreRefusedAndTheOthersSurviveARecall) {
+  Client& holder = connect_client();
+  const File blocker = open_file(holder);
+  const File file = open_file(holder);
+  ASSERT_EQ(get_value(blocker.lock({})), Grantor::kLocal);
+  std::atomic<uint64_t> granted_count = 0;
+  std::atomic<uint64_t> refused_count = 0;
+  for (uint64_t index = 0; index < 5 * kLimit; ++index) {
+    file.lock_async({get_record(2 * index)}, [&](const Result<Grantor>& result) {
+      ++(result ? granted_count : refused_count);
+    });
+  }
+  get_value(blocker.unlock({}));
+  ASSERT_TRUE(wait_until([&] { return granted_count + refused_count == 5 * kLimit; }));
+  EXPECT_EQ(granted_count, kLimit);
+  EXPECT_FALSE(open_undelegated().lock(make_try_lock({})));
+  EXPECT_EQ(holder.get_statistics().lost_lock_count, 0);
+}
+
 TEST_F(LockLimitTest, UnlocksCannotSplitALockWithoutBound) {
   const File file = open_file(connect_client());
   get_value(file.lock({}));

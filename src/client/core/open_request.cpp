@@ -479,7 +479,7 @@ class OpenRequest final : public Request {
     }
     open_->file = file.shared_from_this();
     add_open(core_, open_, &file == file_.get() && pin_.get() == nullptr);
-    static_cast<void>(reserve_lock(core_, file, false));  // Lets the first lock use the fast path.
+    static_cast<void>(reserve_lock(core_, file));  // Lets the first lock use the fast path.
     core_.schedule_advance(file);
   }
 

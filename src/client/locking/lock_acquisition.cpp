@@ -52,7 +52,10 @@ class AcquireOperation final : public LockOperation {
     wait_start_time.reset();  // If it remains queued, it waits for a lock or a lease.
     if (!core_.session.is_lease_valid() || waits_for_other_leases() || yields_to_earlier_waiter())
       return;
-    if (add_to_table()) {
+    // Other calls may have been granted since this one began.
+    if (!get_table().find_conflict(lock_) && !reserve_lock(core_, file_)) {
+      finish(tl::make_unexpected(convert_status(Status::kNoSpc)));
+    } else if (add_to_table()) {
       file_.locks.count_local_grant(lock_.kind, core_.now);
       finish(Grantor::kLocal);
     } else if (!is_blocking_) {
@@ -490,7 +493,7 @@ void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
         return convert_lock_request(*open, request);
       });
   if (!lock) return callback(tl::make_unexpected(lock.error()));
-  if (!reserve_lock(core, *open->file, false)) {
+  if (!reserve_lock(core, *open->file)) {
     core.schedule_advance(*open->file);
     return callback(tl::make_unexpected(convert_status(Status::kNoSpc)));
   }

@@ -16,9 +16,7 @@ void recount_locks(CoreState& core) {
   }
 }
 
-}  // namespace
-
-bool reserve_lock(CoreState& core, FileState& file, bool is_for_unlock) {
+bool reserve_table_entry(CoreState& core, FileState& file, bool is_for_unlock) {
   LocalLocks::Contents& contents = file.locks.take_contents();
   const size_t lock_count = contents.table.get_lock_count();
   if (lock_count < contents.lock_quota) return true;
@@ -32,6 +30,18 @@ bool reserve_lock(CoreState& core, FileState& file, bool is_for_unlock) {
   contents.lock_quota += step;
   core.reserved_lock_count += step;
   return true;
+}
+
+}  // namespace
+
+bool reserve_lock(CoreState& core, FileState& file) {
+  return reserve_table_entry(core, file, /*is_for_unlock=*/false);
+}
+
+bool reserve_unlock(CoreState& core, FileState& file, OwnerId owner, LockRange range) {
+  const auto held = file.locks.take_contents().table.find_first_lock(owner, range);
+  const bool splits_lock = held && held->range.first < range.first && held->range.last > range.last;
+  return !splits_lock || reserve_table_entry(core, file, /*is_for_unlock=*/true);
 }
 
 }  // namespace rangefs::client

@@ -37,10 +37,16 @@ class ReleaseOperation final : public LockOperation {
 
   /// Reports success now. The lock stays in the table until the operation runs.
   void complete_early() {
+    is_reported_ = true;
     std::exchange(callback_, [](const Result<void>&) {})({});
   }
 
   void run_locally() override {
+    // Other calls may have split locks since this one began.
+    if (callback_ && !is_reported_ && !reserve_unlock(core_, file_, lock_.owner, lock_.range)) {
+      set_state(State::kDone);
+      return fail_call(convert_status(Status::kLockRange));
+    }
     if (callback_) get_table().release_lock(lock_.owner, lock_.range);
     finish();
   }
@@ -103,6 +109,7 @@ class ReleaseOperation final : public LockOperation {
   bool frees_owner_;
   bool forgets_process_;
   bool is_planned_ = false;
+  bool is_reported_ = false;  // By `complete_early`, so it can no longer fail.
 };
 
 class TestOperation final : public LockOperation {
@@ -231,8 +238,7 @@ void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,
     core.schedule_advance(file);
     return callback({});
   }
-  if (range && held && held->range.first < range->first && held->range.last > range->last &&
-      !reserve_lock(core, file, true)) {
+  if (range && !reserve_unlock(core, file, owner, *range)) {
     core.schedule_advance(file);
     return callback(tl::make_unexpected(convert_status(Status::kLockRange)));
   }

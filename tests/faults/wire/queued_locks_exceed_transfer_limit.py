@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Queued lock calls pass the client's lock limit, so the handoff of their delegation loses them.
 
-The library checks the limit only when a call starts. With --control the limit covers all calls.
+With --control the limit covers all calls.
 """
 
 import sys
