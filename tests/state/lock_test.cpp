@@ -1,4 +1,5 @@
 #include "state/protocol_fixture.h"
+#include "wire/extensions.h"
 
 namespace rangefs::nfs {
 namespace {
@@ -154,6 +155,8 @@ TEST_F(LockTest, LimitRefusesNewLocksButNotAHandoff) {
   const OpenFile shared = client.open_file("shared", kUndelegated);
   EXPECT_EQ(client.lock_record(shared, 0), Status::kOk);
   EXPECT_EQ(client.lock_record(shared, 2), Status::kOk);
+  EXPECT_EQ(client.lock_record(shared, 4), Status::kLockRange);
+  ASSERT_EQ(client.call_server(ExtensionsArgs{}).status, Status::kOk);
   EXPECT_EQ(client.lock_record(shared, 4), Status::kNoSpc);
   EXPECT_EQ(client.lock_record(delegated, 0), Status::kOk);
 }

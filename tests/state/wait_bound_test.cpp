@@ -57,7 +57,7 @@ TEST_F(WaitBoundTest, SuccessiveRecallsOfOneCompoundShareOneLease) {
   };
   EXPECT_EQ(retry_call(run_holders, PutFhArgs{first_.filehandle}, make_probe(),
                        PutFhArgs{second_.filehandle}, make_probe()),
-            Status::kIo);
+            Status::kLockRange);
   EXPECT_GE(wait_, kLease);
   EXPECT_LE(wait_, kMaxWait);
   EXPECT_EQ(second_holder_.return_delegation(second_), Status::kOk);
@@ -113,7 +113,7 @@ TEST_F(WaitBoundTest, TheReportedAgeOfACallCountsTowardItsWait) {
   advance_time(500ms);
   EXPECT_FALSE(clerk_.has_reply(xid));
   advance_time(150ms);
-  EXPECT_EQ(clerk_.get_reply(xid).status, Status::kIo);
+  EXPECT_EQ(clerk_.get_reply(xid).status, Status::kLockRange);
   EXPECT_EQ(server->get_statistics().overdue_recalls, 0);
 }
 

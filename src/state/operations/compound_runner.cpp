@@ -148,6 +148,7 @@ Status execute_next_operation(Compound& compound) {
   }
   if (status == Status::kOk) status = check_reply_size(compound);
   if (status != Status::kOk) {
+    if (compound.session) status = restrict_lock_status(compound.get_client(), op, status);
     if (status != Status::kDenied) reply.truncate(result_offset + 8);
     reply.set_word(result_offset + 4, static_cast<uint32_t>(status));
     if (op == Op::kSetAttr) reply(nfs::Bitmap{});

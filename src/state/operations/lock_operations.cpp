@@ -270,6 +270,14 @@ Status execute_operation(Compound& compound, const nfs::LockUArgs& args) {
   return release_range(compound, args.stateid, lock.range, /*has_reply=*/true);
 }
 
+Status restrict_lock_status(const Client& client, nfs::Op op, Status status) {
+  if ((op != nfs::Op::kLock && op != nfs::Op::kLockT) || client.features != 0) return status;
+  if (op == nfs::Op::kLockT && status == Status::kExpired) return Status::kDeadSession;
+  // The only final status of both operations that blames neither the caller nor another lock. Linux
+  // reports it as EIO.
+  return status == Status::kIo || status == Status::kNoSpc ? Status::kLockRange : status;
+}
+
 void apply_refused_unlock(Compound& compound, XdrReader reader) {
   const auto read_operation = [&]<typename Args>(Args& args) {
     return reader.read_value<nfs::Op>() == Args::kOp && reader(args);

@@ -115,6 +115,10 @@ RANGEFS_OPERATIONS_ON_FILE(RANGEFS_DECLARE_OPERATION)
 /// without using the slot, renewing the lease or advancing the stateid.
 void apply_refused_unlock(Compound& compound, XdrReader reader);
 
+/// Replaces a `status` that RFC 8881 section 15.2 does not allow for LOCK or LOCKT. A client that
+/// has negotiated the extensions gets the cause itself.
+Status restrict_lock_status(const Client& client, nfs::Op op, Status status);
+
 /// Frees the slot that SEQUENCE took, caches the reply and extends the lease.
 void release_slot(Compound& compound);
 
