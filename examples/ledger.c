@@ -42,7 +42,8 @@ int main(int argc, char** argv) {
   const uint32_t flags = RANGEFS_OPEN_READ | RANGEFS_OPEN_WRITE | RANGEFS_OPEN_CREATE;
   rangefs_status status = rangefs_connect(argv[1], NULL, &client);
   if (status == RANGEFS_OK) {
-    status = rangefs_open(client, argv[2], flags, 0664, RANGEFS_WAIT_FOREVER, &ledger);
+    status =
+        rangefs_open(client, argv[2], flags, RANGEFS_DEFAULT_MODE, RANGEFS_WAIT_FOREVER, &ledger);
   }
   if (status == RANGEFS_OK) status = post_amount(ledger, account, amount);
   if (status == RANGEFS_OK) status = rangefs_close(ledger);

@@ -46,6 +46,9 @@ typedef enum rangefs_status {
 #define RANGEFS_WAIT_FOREVER INT64_C(-1)
 /* A range length that extends past any end of file. */
 #define RANGEFS_TO_END UINT64_MAX
+/* The `mode` of a new file or directory: 0666 or 0777, without the bits of the umask. Any other
+ * `mode` is used as it is. */
+#define RANGEFS_DEFAULT_MODE UINT32_MAX
 
 /* The version of the library, such as "0.1.0". */
 const char* rangefs_get_version(void);

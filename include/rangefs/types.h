@@ -141,7 +141,8 @@ struct Node {
 /// A new directory, symbolic link, FIFO, socket or device. `open` creates regular files.
 struct NodeSpecification {
   FileType type = FileType::kDirectory;
-  uint32_t mode = 0755;
+  /// Used as it is. Empty means 0777 for a directory, and otherwise 0666, without the umask's bits.
+  std::optional<uint32_t> mode;
   std::string link_target;
   uint32_t device_major = 0;
   uint32_t device_minor = 0;
@@ -242,7 +243,8 @@ struct OpenOptions {
   Access access = Access::kReadWrite;
   Creation creation = Creation::kOpenExisting;
   bool truncate = false;  ///< After `first_lock` is granted.
-  uint32_t mode = 0644;   ///< Of a created file. No umask is applied.
+  /// Of a created file, used as it is. Empty means 0666 without the bits of the umask.
+  std::optional<uint32_t> mode;
   /// False does not ask for a delegation, for a file that is known to be shared.
   bool want_delegation = true;
   /// Taken in the same round trip as the open. If it fails, the open fails with its error.

@@ -32,6 +32,12 @@ _MAX_PERMISSIONS = 0o7777
 _clients: "weakref.WeakSet[Client]" = weakref.WeakSet()
 
 
+def _convert_permissions(permissions: int | None) -> int:
+    if permissions is None:
+        return _native.DEFAULT_MODE
+    return check_unsigned("permissions", permissions, _MAX_PERMISSIONS)
+
+
 @atexit.register
 def _close_clients() -> None:
     """Releases all locks at exit; otherwise other users would wait for the lease to expire."""
@@ -121,7 +127,7 @@ class Client:
         path: PathLike,
         mode: OpenMode = "r+",
         *,
-        permissions: int = 0o644,
+        permissions: int | None = None,
         delegation: bool = True,
         timeout: float | None = None,
     ) -> File:
@@ -129,7 +135,8 @@ class Client:
 
         "r" and "r+" need an existing file, "c+" creates a missing one, "x+" needs a missing one,
         and "w+" creates or truncates. `timeout` bounds the wait for a recall, a grace period or an
-        unreachable server; signals interrupt that wait.
+        unreachable server; signals interrupt that wait. A created file gets `permissions` as they
+        are; the default is 0o666 without the umask's bits.
         """
         timeout_ns = _native.convert_timeout(timeout)
         file = File(self)
@@ -146,7 +153,7 @@ class Client:
         mode: OpenMode = "r+",
         *,
         shared: bool = False,
-        permissions: int = 0o644,
+        permissions: int | None = None,
         delegation: bool = True,
         timeout: float | None = None,
     ) -> tuple[File, Lock, bytes]:
@@ -172,7 +179,7 @@ class Client:
         begin_call: Callable[..., int],
         path: PathLike,
         mode: OpenMode,
-        permissions: int,
+        permissions: int | None,
         delegation: bool,
         *arguments: object,
     ) -> None:
@@ -185,7 +192,7 @@ class Client:
                 self._get_handle(),
                 encode_text(path),
                 _OPEN_FLAGS[mode] | (0 if delegation else _native.OPEN_NO_DELEGATION),
-                check_unsigned("permissions", permissions, _MAX_PERMISSIONS),
+                _convert_permissions(permissions),
                 *arguments,
                 file._handle,
                 request,
@@ -216,11 +223,10 @@ class Client:
         finally:
             library.rangefs_free_names(names)
 
-    def make_directory(self, path: PathLike, permissions: int = 0o755) -> None:
-        check_unsigned("permissions", permissions, _MAX_PERMISSIONS)
-        check_status(
-            library.rangefs_make_directory(self._get_handle(), encode_text(path), permissions)
-        )
+    def make_directory(self, path: PathLike, permissions: int | None = None) -> None:
+        """`permissions` are used as they are; the default is 0o777 without the umask's bits."""
+        mode = _convert_permissions(permissions)
+        check_status(library.rangefs_make_directory(self._get_handle(), encode_text(path), mode))
 
     def remove(self, path: PathLike) -> None:
         """Removes a file or an empty directory."""

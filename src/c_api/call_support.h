@@ -70,6 +70,10 @@ inline client::Timeout convert_timeout(int64_t timeout_ns) {
   return timeout_ns < 0 ? client::kWaitForever : client::Timeout{timeout_ns};
 }
 
+inline std::optional<uint32_t> convert_mode(uint32_t mode) {
+  return mode == RANGEFS_DEFAULT_MODE ? std::nullopt : std::optional{mode};
+}
+
 /// Fills the part of `*output` that both the caller's and the library's version define.
 template <typename Structure>
 rangefs_status copy_to_caller(Structure value, Structure* output) {

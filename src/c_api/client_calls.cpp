@@ -194,8 +194,8 @@ rangefs_status rangefs_make_directory(rangefs_client* client, const char* path, 
     const ChangeScope scope{*client->client};
     const auto entry = resolve_parent(*client->client, path);
     if (!entry) return report_error(entry.error());
-    return report_result(client->client->create_node(entry->directory, entry->name,
-                                                     {.type = FileType::kDirectory, .mode = mode}));
+    return report_result(client->client->create_node(
+        entry->directory, entry->name, {.type = FileType::kDirectory, .mode = convert_mode(mode)}));
   });
 }
 

@@ -27,7 +27,7 @@ OpenOptions convert_open_options(uint32_t flags, uint32_t mode, int64_t timeout_
                    "flags has neither RANGEFS_OPEN_READ nor RANGEFS_OPEN_WRITE");
   OpenOptions options{.access = static_cast<Access>(flags & kAccessFlags),
                       .truncate = (flags & RANGEFS_OPEN_TRUNCATE) != 0,
-                      .mode = mode,
+                      .mode = convert_mode(mode),
                       .want_delegation = (flags & RANGEFS_OPEN_NO_DELEGATION) == 0,
                       .timeout = convert_timeout(timeout_ns)};
   if ((flags & RANGEFS_OPEN_CREATE) != 0) options.creation = Creation::kCreateIfMissing;

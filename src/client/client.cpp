@@ -12,6 +12,7 @@
 #include "client/core/suspension.h"
 #include "client/driver/change_scope.h"
 #include "client/driver/deadlock_detector.h"
+#include "client/driver/default_mode.h"
 #include "client/driver/open_file.h"
 #include "client/driver/routed_call.h"
 #include "client/model/pending_changes.h"
@@ -137,6 +138,23 @@ void start_open(Driver& driver, TimePoint now, RequestId id, Result<Location> ta
       {std::move(*target), options.caller, id, timeout, std::move(attempt), std::move(callback)});
 }
 
+/// Sets the mode of a creating open, or else an error in `target`.
+void resolve_creation_mode(Target& target, OpenOptions& options) {
+  if (options.creation == Creation::kOpenExisting) return;
+  if (const Result<uint32_t> mode = resolve_mode(options.mode, FileType::kRegular)) {
+    options.mode = *mode;
+  } else {
+    target.location = tl::make_unexpected(mode.error());
+  }
+}
+
+Result<NodeSpecification> resolve_node_mode(NodeSpecification specification) {
+  return resolve_mode(specification.mode, specification.type).map([&](uint32_t mode) {
+    specification.mode = mode;
+    return std::move(specification);
+  });
+}
+
 Result<File> make_file(const std::shared_ptr<Driver>& driver, Result<OpenReference> open,
                        std::string_view name) {
   return name_error(std::move(open), name).map([&](OpenReference reference) {
@@ -145,7 +163,8 @@ Result<File> make_file(const std::shared_ptr<Driver>& driver, Result<OpenReferen
 }
 
 Result<File> open_target(const std::shared_ptr<Driver>& driver, Target target,
-                         const OpenOptions& options) {
+                         OpenOptions options) {
+  resolve_creation_mode(target, options);
   auto open =
       driver->call_blocking<OpenReference>([&](TimePoint now, Callback<OpenReference> done) {
         start_open(*driver, now, RequestId{}, std::move(target.location), options, std::move(done));
@@ -154,7 +173,8 @@ Result<File> open_target(const std::shared_ptr<Driver>& driver, Target target,
 }
 
 RequestId open_target_async(const std::shared_ptr<Driver>& driver, Target target,
-                            const OpenOptions& options, Callback<File> callback) {
+                            OpenOptions options, Callback<File> callback) {
+  resolve_creation_mode(target, options);
   const RequestId id = driver->allocate_request_id();
   Callback<OpenReference> wrap_file = [driver, name = std::string{target.name},
                                        callback = std::move(callback)](Result<OpenReference> open) {
@@ -280,8 +300,10 @@ Result<DirectoryPage> Client::read_directory(const Handle& directory, uint64_t c
 
 Result<Node> Client::create_node(const Handle& directory, std::string_view name,
                                  const NodeSpecification& specification, const Caller& caller) {
+  const Result<NodeSpecification> resolved = resolve_node_mode(specification);
+  if (!resolved) return tl::make_unexpected(resolved.error());
   return call_on_entry<Node>(*driver_, directory, name, [&](CoreState& core, auto done) {
-    client::create_node(core, directory, std::string{name}, specification, caller, std::move(done));
+    client::create_node(core, directory, std::string{name}, *resolved, caller, std::move(done));
   });
 }
 
@@ -342,8 +364,10 @@ void Client::read_directory_async(const Handle& directory, uint64_t cookie, uint
 void Client::create_node_async(const Handle& directory, std::string_view name,
                                const NodeSpecification& specification, const Caller& caller,
                                Callback<Node> callback) {
+  const Result<NodeSpecification> resolved = resolve_node_mode(specification);
   start_on_handle(*driver_, directory, std::move(callback), [&](CoreState& core, auto done) {
-    client::create_node(core, directory, std::string{name}, specification, caller, std::move(done));
+    if (!resolved) return done(tl::make_unexpected(resolved.error()));
+    client::create_node(core, directory, std::string{name}, *resolved, caller, std::move(done));
   });
 }
 

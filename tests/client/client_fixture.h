@@ -107,7 +107,7 @@ class ClientFixture : public testing::Test {
     return *clients_.emplace_back(get_value(Client::connect(std::move(options))));
   }
   static File open_file(Client& client, std::string_view path = "ledger") {
-    return get_value(client.open(path, {.creation = Creation::kCreateIfMissing}));
+    return get_value(client.open(path, {.creation = Creation::kCreateIfMissing, .mode = 0644}));
   }
   /// Opens the file in a new client that takes every lock at the server.
   File open_undelegated(std::string_view path = "ledger") {

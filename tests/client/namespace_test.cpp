@@ -14,6 +14,20 @@ class NamespaceTest : public ClientFixture {
   Handle root_ = get_value(client_.resolve_path("/")).handle;
 };
 
+TEST_F(NamespaceTest, OnlyDefaultModesFollowTheCurrentUmask) {
+  const auto create_file = [&](const char* name, std::optional<uint32_t> mode) {
+    const OpenOptions options{.creation = Creation::kCreateNew, .mode = mode};
+    return get_value(client_.open(name, options)).get_node().attributes.mode;
+  };
+  const mode_t previous_mask = umask(027);
+  EXPECT_EQ(create_file("default", {}), 0640);
+  EXPECT_EQ(create_file("explicit", 0666), 0666);
+  umask(003);
+  EXPECT_EQ(get_value(client_.create_node(root_, "directory", {})).attributes.mode, 0774);
+  EXPECT_EQ(get_value(client_.create_node(root_, "fifo", {FileType::kFifo})).attributes.mode, 0664);
+  EXPECT_EQ(umask(previous_mask), 003);
+}
+
 TEST_F(NamespaceTest, CreatesLinksRenamesAndRemoves) {
   const Node directory = get_value(client_.create_node(root_, "books", {.mode = 0750}));
   EXPECT_EQ(directory.attributes.mode, 0750);

@@ -406,8 +406,9 @@ void create_node(CoreState& core, const Handle& directory, std::string name,
       },
       std::move(callback));
   request.may_send = specification.may_send;
-  request.recover = [&core, caller, type = specification.type, mode = specification.mode](
-                        const nfs::FindCallResult& result, Callback<Node> done) {
+  request.recover = [&core, caller, type = specification.type,
+                     mode = specification.mode.value_or(0)](const nfs::FindCallResult& result,
+                                                            Callback<Node> done) {
     recover_node(core,
                  {{std::string{result.created_filehandle}, core.options.group_index},
                   {.type = type, .mode = mode}},

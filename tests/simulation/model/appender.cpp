@@ -67,6 +67,7 @@ void Appender::open_journal() {
   client::OpenOptions options;
   if (!process_.world.parameters.has_administrator()) {
     options.creation = client::Creation::kCreateIfMissing;
+    options.mode = 0644;
   }
   core_.open({}, {.components = {make_file_name(file_index_)}}, options, process_.host.read_clock(),
              begin_call<client::OpenReference>("open", [this](const auto& result) {

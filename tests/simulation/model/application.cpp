@@ -317,6 +317,7 @@ void Application::open_file(OpenFile& file, size_t file_index, client::OpenOptio
   file.is_lost = false;
   options.access = access_;
   options.caller = caller_;
+  options.mode = 0644;
   if (!parameters_.has_administrator()) options.creation = client::Creation::kCreateIfMissing;
   const auto end_truncation = begin_truncation(options.truncate ? 0 : kRecordCount);
   process_.status.lock_call_count += first_lock.has_value();
