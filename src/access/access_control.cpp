@@ -18,8 +18,8 @@ bool AccessPolicy::allows_network(const SocketAddress& address) const {
 }
 
 bool AccessPolicy::is_trusted_user(const LocalPeer& peer) const {
-  return peer.uid && (peer.uid == 0U || peer.uid == geteuid() ||
-                      std::ranges::find(trusted_users, *peer.uid) != trusted_users.end());
+  return peer.uid &&
+         (peer.uid == 0U || peer.uid == geteuid() || trusted_users.uids.contains(*peer.uid));
 }
 
 AccessControl::AccessControl(AccessPolicy policy, RefusalHandler on_refusal)

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "access/client_rules.h"
 #include "access/group_cache.h"
@@ -15,6 +16,11 @@
 
 namespace rangefs {
 
+struct UserList {
+  std::vector<std::string> names;  ///< As in the settings: names or decimal IDs.
+  std::set<uint32_t> uids;         ///< Set by `resolve_accounts`.
+};
+
 /// The settings that decide who may do what. All of them can change while the server runs.
 struct AccessPolicy {
   /// Loopback and Unix socket peers are always allowed.
@@ -24,9 +30,9 @@ struct AccessPolicy {
   /// Rejects every call but NULL on TCP connections without TLS.
   bool require_tls = false;
   /// Users of this host who may claim any user, besides root and the server's own.
-  std::vector<uint32_t> trusted_users;
+  UserList trusted_users;
   /// Further users of this host to whom the monitoring listener shows names.
-  std::vector<uint32_t> monitor_users;
+  UserList monitor_users;
   /// For rules that do not set it.
   std::optional<bool> squash_root;
   /// If there are none, every peer has full access.

@@ -1,7 +1,5 @@
 #include "access/rule_parser.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
@@ -15,36 +13,17 @@ namespace {
 constexpr std::array<std::string_view, 10> kRuleKeys{
     "certificate",   "network", "users",           "groups",    "map_to_user",
     "map_to_groups", "paths",   "read_only_paths", "read_only", "root_squash"};
-/// With the primary group, as many as an AUTH_SYS credential holds.
-constexpr size_t kMaxMappedGroupCount = 17;
+
+std::string format_origin(const toml::node& node) {
+  return fmt::format("{}:{}", node.source().path ? *node.source().path : "",
+                     node.source().begin.line);
+}
 
 /// Caught by `parse_client_rules`.
 struct RuleError : std::runtime_error {
   RuleError(const toml::node& node, std::string_view key, std::string_view reason)
-      : runtime_error(fmt::format("{}:{}: {}: {}", node.source().path ? *node.source().path : "",
-                                  node.source().begin.line, key, reason)) {}
+      : runtime_error(fmt::format("{}: {}: {}", format_origin(node), key, reason)) {}
 };
-
-using IdParser = tl::expected<uint32_t, std::string> (*)(const std::string&);
-
-std::optional<uint32_t> parse_number(const std::string& text) {
-  uint32_t id = 0;
-  return std::ranges::all_of(text, absl::ascii_isdigit) && absl::SimpleAtoi(text, &id)
-             ? std::optional{id}
-             : std::nullopt;
-}
-
-tl::expected<uint32_t, std::string> parse_id(const std::string& text, std::string_view kind,
-                                             auto find_id) {
-  if (const auto id = parse_number(text)) return *id;
-  if (const auto id = find_id(text)) return *id;
-  return tl::make_unexpected(
-      fmt::format("\"{}\" is neither a {} ID nor a {} of this host", text, kind, kind));
-}
-
-tl::expected<uint32_t, std::string> parse_group(const std::string& text) {
-  return parse_id(text, "group", find_group_id);
-}
 
 class RuleParser {
  public:
@@ -95,29 +74,30 @@ class RuleParser {
     return texts;
   }
 
-  [[nodiscard]] uint32_t convert_id(std::string_view key, const std::string& text,
-                                    IdParser parse) const {
-    const auto id = parse(text);
-    if (!id) reject(key, id.error());
-    return *id;
+  void check_account(std::string_view key, const std::string& text) const {
+    if (text.find_first_not_of("-0123456789") != std::string::npos || parse_account_id(text))
+      return;
+    reject(key, fmt::format("\"{}\" is neither a name nor an ID from 0 to {}", text, UINT32_MAX));
   }
 
-  [[nodiscard]] std::optional<IdSet> read_ids(std::string_view key, IdParser parse) const {
+  /// Returns the ranges of IDs, and appends single accounts to `names`.
+  [[nodiscard]] std::optional<IdSet> read_ids(std::string_view key,
+                                              std::vector<std::string>& names) const {
     if (!table_.contains(key)) return std::nullopt;
     IdSet ids;
     for (const std::string& text : read_texts(key)) {
       const std::pair<std::string, std::string> bounds =
           absl::StrSplit(text, absl::MaxSplits('-', 1));
-      const auto first = parse_number(bounds.first);
-      const auto last = parse_number(bounds.second);
+      const auto first = parse_account_id(bounds.first);
+      const auto last = parse_account_id(bounds.second);
       if (text == "*") {
         ids.ranges.emplace_back(0, UINT32_MAX);
       } else if (first && last) {
         if (*first > *last) reject(key, fmt::format("the range {} is empty", text));
         ids.ranges.emplace_back(*first, *last);
       } else {
-        const uint32_t id = convert_id(key, text, parse);
-        ids.ranges.emplace_back(id, id);
+        check_account(key, text);
+        names.push_back(text);
       }
     }
     return ids;
@@ -157,8 +137,10 @@ class RuleParser {
 
   void parse_users() {
     ClientAccess& access = rule_.access;
-    access.users = read_ids("users", parse_user);
-    access.groups = read_ids("groups", parse_group);
+    RuleAccounts& accounts = rule_.accounts;
+    accounts.origin = format_origin(table_);
+    access.users = read_ids("users", accounts.users);
+    access.groups = read_ids("groups", accounts.groups);
     const auto mapped_users = read_texts("map_to_user");
     if (mapped_users.empty()) {
       if (table_.contains("map_to_groups")) reject("map_to_groups", "also requires map_to_user");
@@ -171,16 +153,15 @@ class RuleParser {
     }
     if (mapped_users.size() > 1) reject("map_to_user", "the value must be one user");
     if (access.groups) reject("groups", "has no effect with map_to_user; use map_to_groups");
-    UserIdentity& mapped = access.mapped_user.emplace();
-    mapped.uid = convert_id("map_to_user", mapped_users.front(), parse_user);
-    for (const std::string& text : read_texts("map_to_groups")) {
-      mapped.groups.push_back(convert_id("map_to_groups", text, parse_group));
+    accounts.mapped_user = mapped_users.front();
+    check_account("map_to_user", accounts.mapped_user);
+    accounts.mapped_groups = read_texts("map_to_groups");
+    for (const std::string& text : accounts.mapped_groups) check_account("map_to_groups", text);
+    if (accounts.mapped_groups.size() > kMaxMappedGroupCount) {
+      reject("map_to_groups", fmt::format("list at most {} groups, not {}", kMaxMappedGroupCount,
+                                          accounts.mapped_groups.size()));
     }
-    if (mapped.groups.empty()) mapped.groups = list_user_groups(mapped.uid);
-    if (mapped.groups.size() > kMaxMappedGroupCount) {
-      reject("map_to_groups", fmt::format("list at most {} of the user's {} groups",
-                                          kMaxMappedGroupCount, mapped.groups.size()));
-    }
+    access.refusal = "map_to_user has not been resolved";
   }
 
   [[nodiscard]] std::string normalize_path(std::string_view key, const std::string& text) const {
@@ -225,10 +206,6 @@ class RuleParser {
 };
 
 }  // namespace
-
-tl::expected<uint32_t, std::string> parse_user(const std::string& text) {
-  return parse_id(text, "user", find_user_id);
-}
 
 tl::expected<ClientRules, std::string> parse_client_rules(const toml::node& tables) try {
   if (!tables.is_array_of_tables()) {

@@ -7,14 +7,11 @@
 namespace rangefs {
 
 /// Converts the [[client]] tables of the settings file; see docs/security.md. An error names the
-/// file, line and key.
+/// file, line and key. Does not read the user database: see `resolve_accounts`.
 tl::expected<ClientRules, std::string> parse_client_rules(const toml::node& tables);
 
 /// The same for a document that has only those tables, or is empty.
 tl::expected<ClientRules, std::string> parse_client_rule_text(const std::string& text,
                                                               const std::string& source_name);
-
-/// A decimal user ID, or a name in the host's user database.
-tl::expected<uint32_t, std::string> parse_user(const std::string& text);
 
 }  // namespace rangefs

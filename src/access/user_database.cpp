@@ -1,5 +1,7 @@
 #include "access/user_database.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <grp.h>
 #include <pwd.h>
@@ -31,12 +33,21 @@ class DatabaseEntry {
 
 }  // namespace
 
+std::optional<uint32_t> parse_account_id(const std::string& text) {
+  uint32_t id = 0;
+  return std::ranges::all_of(text, absl::ascii_isdigit) && absl::SimpleAtoi(text, &id)
+             ? std::optional{id}
+             : std::nullopt;
+}
+
 std::optional<uint32_t> find_user_id(const std::string& name) {
+  if (const auto id = parse_account_id(name)) return id;
   const DatabaseEntry<passwd> user{getpwnam_r, name.c_str()};
   return user ? std::optional{user->pw_uid} : std::nullopt;
 }
 
 std::optional<uint32_t> find_group_id(const std::string& name) {
+  if (const auto id = parse_account_id(name)) return id;
   const DatabaseEntry<group> entry{getgrnam_r, name.c_str()};
   return entry ? std::optional{entry->gr_gid} : std::nullopt;
 }

@@ -9,6 +9,9 @@
 
 namespace rangefs {
 
+/// The value of `text` if it is a decimal user or group ID. Does not block.
+std::optional<uint32_t> parse_account_id(const std::string& text);
+/// `name` may be a decimal ID, which needs no entry in the database.
 std::optional<uint32_t> find_user_id(const std::string& name);
 std::optional<uint32_t> find_group_id(const std::string& name);
 /// The user's groups, the primary one first; none for an unknown user.

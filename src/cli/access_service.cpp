@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "access/account_resolution.h"
 #include "access/rule_parser.h"
 #include "base/periodic_thread.h"
 
@@ -15,6 +16,12 @@ constexpr std::chrono::days kExpiryWarningTime{30};
 constexpr std::chrono::days kListWarningTime{1};
 constexpr std::chrono::milliseconds kExpiryCheckInterval{250};
 constexpr size_t kMaxListedClientCount = 3;
+/// The pause between two lookups of all accounts is this multiple of the duration of one, within
+/// the bounds below, so that thousands of rules do not saturate a directory service.
+constexpr int kAccountPauseFactor = 20;
+constexpr Duration kMinAccountPause = std::chrono::seconds{5};
+constexpr Duration kMaxAccountPause = std::chrono::seconds{30};
+constexpr std::chrono::seconds kAccountAgeWarningTime{60};
 
 struct ExpiryDescription {
   const char* label;
@@ -56,7 +63,7 @@ AccessService::AccessService(const ServeConfig& config, ConfigLoader load_config
           AccessPolicy{}, [&admin](const auto& refusal) { audit_refusal(admin, refusal); })),
       own_policy_(config.access),
       own_rule_text_(config.rule_text) {
-  apply_policy();
+  refresh_accounts();
   admin.add_command("reload", AdminAccess::kPrivileged,
                     [this](const AdminRequest&) { return run_reload_command(); });
   admin.add_health_source([this](Health& health) { check_health(health); });
@@ -64,20 +71,21 @@ AccessService::AccessService(const ServeConfig& config, ConfigLoader load_config
   admin.set_viewer_check([control = control_](const LocalPeer& peer) {
     const auto policy = control->get_policy();
     return policy->is_trusted_user(peer) ||
-           (peer.uid && std::ranges::count(policy->monitor_users, *peer.uid) > 0);
+           (peer.uid && policy->monitor_users.uids.contains(*peer.uid));
   });
   expiry_thread_ = start_periodic_thread([this] {
     control_->close_expired_connections(get_calendar_time());
     control_->resume_overdue_admissions();
     if (control_->take_outdated_groups_flag()) {
       const std::lock_guard lock{mutex_};
-      apply_policy();
+      control_->replace_policy(*control_->get_policy());
     }
     return kExpiryCheckInterval;
   });
+  account_thread_ = start_periodic_thread([this] { return refresh_accounts(); });
 }
 
-size_t AccessService::apply_policy() {
+AccessPolicy AccessService::combine_policies() const {
   AccessPolicy policy = own_policy_;
   policy.administrator_socket_path = get_administrator_endpoint().unix_path;
   if (own_rule_text_.empty()) policy.rules = inherited_rules_;
@@ -85,13 +93,50 @@ size_t AccessService::apply_policy() {
   if (policy.rules.get_rule_count() > 0 && !mount_socket_path_.empty()) {
     policy.rules.append_rule({.unix_paths = {mount_socket_path_}});
   }
-  return control_->replace_policy(std::move(policy));
+  return policy;
+}
+
+size_t AccessService::apply_policy(std::unique_lock<std::mutex>& lock) {
+  ResolvedPolicy resolved;
+  TimePoint read_time;
+  uint64_t version = 0;
+  while (version != settings_version_) {
+    version = settings_version_;
+    read_time = BootClock::now();
+    AccessPolicy policy = combine_policies();
+    lock.unlock();
+    resolved = resolve_accounts(std::move(policy));
+    lock.lock();
+  }
+  // Another thread may have applied these settings with a later state of the database.
+  if (version == applied_version_ && read_time < account_read_time_) return 0;
+  account_read_time_ = read_time;
+  const std::set<std::string> logged_warnings{account_warnings_.begin(), account_warnings_.end()};
+  account_warnings_ = std::move(resolved.warnings);
+  for (const std::string& warning : account_warnings_) {
+    if (!logged_warnings.contains(warning)) spdlog::warn("{}", warning);
+  }
+  if (std::exchange(applied_version_, version) == version &&
+      has_same_accounts(resolved.policy, *control_->get_policy())) {
+    return 0;
+  }
+  return control_->replace_policy(std::move(resolved.policy));
+}
+
+Duration AccessService::refresh_accounts() {
+  const TimePoint start_time = BootClock::now();
+  std::unique_lock lock{mutex_};
+  if (const size_t closed_count = apply_policy(lock); closed_count > 0) {
+    spdlog::info("applied the current users and groups: {} connections closed", closed_count);
+  }
+  return std::clamp(kAccountPauseFactor * (BootClock::now() - start_time), kMinAccountPause,
+                    kMaxAccountPause);
 }
 
 AdminResult AccessService::reload_policy() {
   const std::lock_guard reload_lock{reload_mutex_};
   auto config = load_config_();
-  const std::lock_guard lock{mutex_};
+  std::unique_lock lock{mutex_};
   if (!config) {
     reload_warning_ = "the settings were not reloaded: " + config.error();
     spdlog::error("{}", reload_warning_);
@@ -104,7 +149,8 @@ AdminResult AccessService::reload_policy() {
   }
   own_policy_ = std::move(config->access);
   own_rule_text_ = std::move(config->rule_text);
-  const size_t closed_count = apply_policy();
+  ++settings_version_;
+  const size_t closed_count = apply_policy(lock);
   spdlog::info("reloaded the settings: {} client rules; {} connections closed",
                own_policy_.rules.get_rule_count(), closed_count);
   reload_warning_.clear();
@@ -113,10 +159,11 @@ AdminResult AccessService::reload_policy() {
                                   fmt::join(changed_keys, ", "));
     spdlog::warn("{}", reload_warning_);
   }
-  const AdminJson result{{"client_rules", own_policy_.rules.get_rule_count()},
-                         {"closed_connections", closed_count},
-                         {"needs_restart", changed_keys}};
+  AdminJson result{{"client_rules", own_policy_.rules.get_rule_count()},
+                   {"closed_connections", closed_count},
+                   {"needs_restart", changed_keys}};
   admin_.append_audit_event("reload", result);
+  if (!account_warnings_.empty()) result["warnings"] = account_warnings_;
   return result;
 }
 
@@ -126,13 +173,16 @@ AdminResult AccessService::run_reload_command() {
   const auto wait_for_copy = wait_for_copy_;
   lock.unlock();
   if (!result || !wait_for_copy) return result;
-  const bool is_copied = wait_for_copy();
-  if (!is_copied) spdlog::warn("no other server has confirmed that it saved the client rules");
-  (*result)["rules_copied"] = is_copied;
+  if (const auto copied = wait_for_copy(); !copied) {
+    spdlog::error("{}", copied.error());
+    admin_.append_audit_event("reload_failed", {{"error", copied.error()}});
+    return tl::make_unexpected("the settings apply on this server, but " + copied.error());
+  }
+  (*result)["rules_copied"] = true;
   return result;
 }
 
-void AccessService::set_copy_waiter(std::function<bool()> wait_for_copy) {
+void AccessService::set_copy_waiter(CopyWaiter wait_for_copy) {
   const std::lock_guard lock{mutex_};
   wait_for_copy_ = std::move(wait_for_copy);
 }
@@ -143,14 +193,16 @@ std::string AccessService::get_own_rule_text() const {
 }
 
 void AccessService::inherit_rules(const std::string& rule_text) {
-  auto rules = parse_client_rule_text(rule_text, "the root group's rules");
-  const std::lock_guard lock{mutex_};
+  auto rules = parse_client_rule_text(rule_text, "the shared rules");
+  std::unique_lock lock{mutex_};
   inheritance_error_ = rules ? "" : rules.error();
   inherited_rules_ = std::move(rules).value_or(ClientRules{});
   if (!inheritance_error_.empty()) {
     inherited_rules_.append_rule({.access = {.refusal = inheritance_error_}});
   }
-  if (own_rule_text_.empty()) apply_policy();
+  if (!own_rule_text_.empty()) return;
+  ++settings_version_;
+  apply_policy(lock);
 }
 
 std::vector<Expiry> AccessService::list_expiries() const {
@@ -188,6 +240,17 @@ void AccessService::check_health(Health& health) const {
   }
   const std::lock_guard lock{mutex_};
   if (!reload_warning_.empty()) health.warnings.push_back(reload_warning_);
+  if (!account_warnings_.empty()) {
+    const size_t listed_count = std::min(account_warnings_.size(), kMaxListedClientCount);
+    health.warnings.push_back(
+        fmt::format("accounts that cannot be resolved: {}; first {}", account_warnings_.size(),
+                    fmt::join(std::span{account_warnings_}.first(listed_count), "; ")));
+  }
+  if (BootClock::now() - account_read_time_ > kAccountAgeWarningTime) {
+    health.warnings.push_back(
+        fmt::format("the user database is slow: the users and groups in effect are over {} s old",
+                    kAccountAgeWarningTime.count()));
+  }
   if (!inheritance_error_.empty() && own_rule_text_.empty()) {
     health.problems.push_back("all clients are refused: " + inheritance_error_);
   }

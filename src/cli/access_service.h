@@ -9,11 +9,13 @@
 
 namespace rangefs {
 
-/// Keeps the server's access policy current: reloads it, closes connections whose certificates
-/// expire, and reports to health, the metrics and the audit log. Thread-safe.
+/// Keeps the server's access policy current: reloads it, follows the host's user database, closes
+/// connections whose certificates expire, and reports to health, the metrics and the audit log.
+/// Thread-safe.
 class AccessService {
  public:
   using ConfigLoader = std::function<tl::expected<ServeConfig, std::string>()>;
+  using CopyWaiter = std::function<tl::expected<void, std::string>()>;
 
   /// Registers the command "reload". `admin` must be stopped before this object is destroyed.
   AccessService(const ServeConfig& config, ConfigLoader load_config, AdminService& admin);
@@ -30,14 +32,20 @@ class AccessService {
   [[nodiscard]] std::string get_own_rule_text() const;
   /// Sets the rules that apply while this server has none of its own. Invalid ones admit nobody.
   void inherit_rules(const std::string& rule_text);
-  /// The command "reload" then ends with `wait_for_copy`, which returns whether the shared rules
+  /// The command "reload" then ends with `wait_for_copy`, which fails unless the shared rules
   /// survive the loss of this server.
-  void set_copy_waiter(std::function<bool()> wait_for_copy);
+  void set_copy_waiter(CopyWaiter wait_for_copy);
 
  private:
   AdminResult run_reload_command();
-  /// Requires `mutex_`. Returns the number of connections closed.
-  size_t apply_policy();
+  /// Requires `mutex_`.
+  [[nodiscard]] AccessPolicy combine_policies() const;
+  /// Applies the current settings with the current accounts, unless both are in effect already.
+  /// Releases `lock`, which holds `mutex_`, while it reads the user database. Returns the number of
+  /// connections closed.
+  size_t apply_policy(std::unique_lock<std::mutex>& lock);
+  /// Returns the time until the next refresh.
+  Duration refresh_accounts();
   void check_health(Health& health) const;
   [[nodiscard]] std::vector<MetricSample> collect_metrics() const;
   [[nodiscard]] std::vector<Expiry> list_expiries() const;
@@ -49,16 +57,21 @@ class AccessService {
   const AdminSocketPath socket_directory_;
   const std::shared_ptr<AccessControl> control_;
 
-  std::mutex reload_mutex_;   ///< Precedes `mutex_`. Held while user names are looked up.
+  std::mutex reload_mutex_;   ///< Precedes `mutex_`.
   mutable std::mutex mutex_;  ///< Guards the next members.
   AccessPolicy own_policy_;
   std::string own_rule_text_;
   ClientRules inherited_rules_;
+  uint64_t settings_version_ = 1;  ///< Counts the changes of `combine_policies`.
+  uint64_t applied_version_ = 0;
+  std::vector<std::string> account_warnings_;
+  TimePoint account_read_time_;  ///< When the lookup of the accounts in effect began.
   std::string inheritance_error_;
   std::string reload_warning_;
-  std::function<bool()> wait_for_copy_;
+  CopyWaiter wait_for_copy_;
 
   std::jthread expiry_thread_;
+  std::jthread account_thread_;
 };
 
 }  // namespace rangefs

@@ -13,6 +13,7 @@
 #include "access/rule_parser.h"
 #include "base/scheduling.h"
 #include "cli/serve_settings.h"
+#include "cluster/rule_publication.h"
 
 namespace rangefs {
 namespace {
@@ -155,6 +156,11 @@ class ConfigLoader {
       reject(settings_.node.empty() ? "group_config" : "node",
              "group_config and node must be set together");
     }
+    if (!settings_.group_config.empty()) {
+      const auto encoded =
+          encode_publication({.member = settings_.node, .rules = rule_text_, .time_us = INT64_MAX});
+      if (!encoded) throw ConfigError(encoded.error());
+    }
     ServeConfig config{.data_directory = fs::absolute(settings_.data_dir),
                        .transport = convert_transport_settings(),
                        .nfs = convert_nfs_settings(),
@@ -253,22 +259,11 @@ class ConfigLoader {
     return options;
   }
 
-  [[nodiscard]] std::vector<uint32_t> convert_users(std::string_view key,
-                                                    const std::vector<std::string>& names) const {
-    std::vector<uint32_t> uids;
-    for (const std::string& name : names) {
-      const auto uid = parse_user(name);
-      if (!uid) reject(key, uid.error());
-      uids.push_back(*uid);
-    }
-    return uids;
-  }
-
   [[nodiscard]] AccessPolicy convert_access_settings() const {
     AccessPolicy policy{.tls = load_tls_context(),
                         .require_tls = settings_.require_tls,
-                        .trusted_users = convert_users("trusted_users", settings_.trusted_users),
-                        .monitor_users = convert_users("monitor_users", settings_.monitor_users),
+                        .trusted_users = {.names = settings_.trusted_users},
+                        .monitor_users = {.names = settings_.monitor_users},
                         .squash_root = settings_.root_squash,
                         .rules = rules_};
     for (const std::string& text : settings_.allow_network) {

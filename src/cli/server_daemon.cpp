@@ -9,6 +9,7 @@
 #include "backup/snapshot_service.h"
 #include "cli/group/replication_admin.h"
 #include "cluster/mount_hosts.h"
+#include "net/local_peer.h"
 #include "replication/membership/replica_disk.h"
 
 namespace rangefs {
@@ -53,6 +54,9 @@ ServerDaemon::~ServerDaemon() {
 }
 
 tl::expected<void, std::string> ServerDaemon::start() {
+  if (!std::ranges::all_of(config_.transport.listen_endpoints, &Endpoint::is_unix)) {
+    RANGEFS_RETURN_IF_ERROR(check_tcp_peer_lookup());
+  }
   auto saved_rules = read_saved_rules(config_.data_directory);
   RANGEFS_RETURN_IF_ERROR(saved_rules);
   saved_rules_ = std::move(*saved_rules);
@@ -138,6 +142,7 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
   };
   shared_rules_ = std::make_unique<SharedRules>(std::move(rule_options), saved_rules_);
   access_->set_copy_waiter([this] { return shared_rules_->wait_until_copied(); });
+  admin_->add_health_source([this](Health& health) { shared_rules_->check_health(health); });
   node_->run();
   return {};
 }

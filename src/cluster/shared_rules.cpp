@@ -7,8 +7,6 @@
 
 namespace rangefs {
 
-// Members of version 0.2.0 publish no `time_us`.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RulePublication, version, member, rules, time_us)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedRules, format_version, own_group, root_group, is_publisher)
 
 namespace {
@@ -17,17 +15,12 @@ constexpr const char* kFileName = "replica-rules.json";
 constexpr std::chrono::seconds kEtcdTimeout{1};
 constexpr std::chrono::milliseconds kPollInterval{1000};
 constexpr std::chrono::milliseconds kStartPollInterval{50};
-constexpr std::chrono::seconds kCopyTimeout{5};
+constexpr std::chrono::seconds kCopyTimeout{10};
 /// With a group's name, the key for the `time_us` of a publication that a second server has saved.
 constexpr const char* kCopyKeyPrefix = "/client-rules-copy/";
 
-EtcdClient::Result<RulePublication> decode_publication(const EtcdClient::Entry& value) try {
-  if (!value) return RulePublication{};
-  const auto publication = nlohmann::json::parse(value->value).get<RulePublication>();
-  if (publication.version == RulePublication{}.version) return publication;
-  return tl::make_unexpected(fmt::format("they have format version {}", publication.version));
-} catch (const nlohmann::json::exception& error) {
-  return tl::make_unexpected(error.what());
+EtcdClient::Result<RulePublication> decode_entry(const EtcdClient::Entry& entry) {
+  return entry ? decode_publication(entry->value) : RulePublication{};
 }
 
 /// Returns `previous` if it has that content, and otherwise a later publication.
@@ -50,17 +43,19 @@ tl::expected<SavedRules, std::string> read_saved_rules(
 
 SharedRules::SharedRules(SharedRulesOptions options, SavedRules saved)
     : options_(std::move(options)),
+      copied_rules_(saved.is_publisher ? std::nullopt : std::optional{std::string{}}),
       etcd_(options_.etcd, kEtcdTimeout),
       known_(saved),
       saved_(std::move(saved)),
       thread_(start_periodic_thread([this] { return update_rules(); })) {}
 
 EtcdClient::Result<void> SharedRules::exchange_rules(const std::string& group,
-                                                     RulePublication& known) {
+                                                     RulePublication& known,
+                                                     const std::string& own_rules) {
   const bool is_primary = options_.is_primary();
   const std::string key = "/client-rules/" + group;
   const auto value = etcd_.get_entry(key);
-  const auto published = value.and_then(decode_publication);
+  const auto published = value.and_then(decode_entry);
   RANGEFS_RETURN_IF_ERROR(published);
 
   RulePublication latest = known.time_us > published->time_us ? known : *published;
@@ -70,15 +65,17 @@ EtcdClient::Result<void> SharedRules::exchange_rules(const std::string& group,
   // A standby may have an empty disk, which says nothing about the rules before etcd lost them.
   if (is_primary) latest.time_us = std::max(latest.time_us, RulePublication::kNeverPublished);
   if (group == options_.group) {
-    const std::string own_rules = options_.get_own_rules();
     const bool has_own_name = latest.member == options_.member_name;
     known_.is_publisher = own_rules.empty() ? has_own_name && known_.is_publisher
                                             : has_own_name || is_primary || latest.rules.empty();
     if (known_.is_publisher) latest = make_successor(latest, options_.member_name, own_rules);
   }
   if (latest != *published) {
-    const auto stored = etcd_.compare_and_swap(key, *value, nlohmann::json(latest).dump())
-                            .and_then(decode_publication);
+    const auto stored = encode_publication(latest)
+                            .and_then([&](const std::string& desired) {
+                              return etcd_.compare_and_swap(key, *value, desired);
+                            })
+                            .and_then(decode_entry);
     RANGEFS_RETURN_IF_ERROR(stored);
     if (stored->time_us > latest.time_us) latest = *stored;
   }
@@ -112,18 +109,49 @@ void SharedRules::exchange_copy_reports(const std::string& own_rules) {
   copy_changed_.notify_all();
 }
 
-bool SharedRules::wait_until_copied() {
+std::string SharedRules::describe_missing_copy() const {
+  return "no other server has confirmed that it saved this member's client rules, so a failover "
+         "may restore the previous ones" +
+         (update_error_.empty() ? "" : ": " + update_error_);
+}
+
+tl::expected<void, std::string> SharedRules::wait_until_copied() {
   const std::string own_rules = options_.get_own_rules();
   std::unique_lock lock{mutex_};
-  return copy_changed_.wait_for(lock, kCopyTimeout, [&] { return copied_rules_ == own_rules; });
+  if (copy_changed_.wait_for(lock, kCopyTimeout, [&] { return copied_rules_ == own_rules; }))
+    return {};
+  return tl::make_unexpected(describe_missing_copy());
+}
+
+void SharedRules::check_health(Health& health) const {
+  const std::string own_rules = options_.get_own_rules();
+  const std::lock_guard lock{mutex_};
+  if (!are_rules_known_ && !update_error_.empty()) {
+    health.problems.push_back(
+        "this member cannot serve until it has exchanged the shared client rules: " +
+        update_error_);
+  } else if (copied_rules_ != own_rules) {
+    health.warnings.push_back(describe_missing_copy());
+  } else if (!update_error_.empty()) {
+    health.warnings.push_back("the shared client rules may be outdated: " + update_error_);
+  }
+}
+
+std::string SharedRules::begin_update() {
+  const std::lock_guard lock{mutex_};
+  std::string own_rules = options_.get_own_rules();
+  // Even an exchange that fails can replace the copied rules in etcd.
+  if (copied_rules_ != own_rules) copied_rules_.reset();
+  return own_rules;
 }
 
 Duration SharedRules::update_rules() {
-  const std::string own_rules = options_.get_own_rules();
+  const std::string own_rules = begin_update();
   const bool is_root = options_.group == options_.root_group;
   const SavedRules previous = known_;
-  auto result = exchange_rules(options_.group, known_.own_group);
-  if (result && !is_root) result = exchange_rules(options_.root_group, known_.root_group);
+  auto result = exchange_rules(options_.group, known_.own_group, own_rules);
+  if (result && !is_root)
+    result = exchange_rules(options_.root_group, known_.root_group, own_rules);
   if (!result) known_ = previous;
   if (result && options_.update_mount_hosts) {
     const auto updated = options_.update_mount_hosts(etcd_, options_.is_primary());
@@ -145,7 +173,8 @@ Duration SharedRules::update_rules() {
                  .map_error([](const IoError& error) { return error.message; });
   }
   if (result) exchange_copy_reports(own_rules);
-  if (!std::exchange(has_failed_, !result) && !result) {
+  const std::lock_guard lock{mutex_};
+  if (std::exchange(update_error_, result ? "" : result.error()).empty() && !result) {
     spdlog::warn("the shared client rules were not updated: {}", result.error());
   }
   return are_rules_known_ ? kPollInterval : kStartPollInterval;

@@ -8,24 +8,11 @@
 #include <mutex>
 #include <thread>
 
+#include "admin/health.h"
+#include "cluster/rule_publication.h"
 #include "etcd/etcd_client.h"
 
 namespace rangefs {
-
-/// The client rules of one replica group, as etcd and each member's disk hold them.
-struct RulePublication {
-  /// Values of `time_us`, both older than any rules that a member has published.
-  static constexpr int64_t kUnknown = -1;
-  static constexpr int64_t kNeverPublished = 0;
-
-  int version = 1;
-  std::string member;
-  std::string rules;  ///< TOML text; empty for none.
-  /// Calendar time, which orders the publications when etcd has lost or rolled back its data.
-  int64_t time_us = kUnknown;
-
-  bool operator==(const RulePublication&) const = default;
-};
 
 /// The last publications that a data directory has seen.
 struct SavedRules {
@@ -70,31 +57,37 @@ class SharedRules {
   /// False until `on_rules_changed` has had the published rules. The member must not serve before.
   [[nodiscard]] bool are_rules_known() const { return are_rules_known_; }
   /// Blocks until another server has saved this member's current rules, if they are the shared
-  /// ones. Returns false after a timeout.
-  bool wait_until_copied();
+  /// ones. Fails after a timeout.
+  tl::expected<void, std::string> wait_until_copied();
+  void check_health(Health& health) const;
 
  private:
   /// Returns the time until the next update.
   Duration update_rules();
+  /// Returns this member's own rules for one update.
+  std::string begin_update();
   /// Replaces `known` and the value in etcd with the latest publication of `group`.
-  EtcdClient::Result<void> exchange_rules(const std::string& group, RulePublication& known);
+  EtcdClient::Result<void> exchange_rules(const std::string& group, RulePublication& known,
+                                          const std::string& own_rules);
   /// Tells the publisher that this member has saved `publication`.
   void report_copy(const std::string& group, const RulePublication& publication);
   /// `own_rules` are those from before the last exchange, whose result is saved.
   void exchange_copy_reports(const std::string& own_rules);
+  /// Requires `mutex_`.
+  [[nodiscard]] std::string describe_missing_copy() const;
 
   const SharedRulesOptions options_;
   std::atomic<bool> are_rules_known_ = false;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable copy_changed_;
   /// The own rules, if they need no further copy. Written by the thread, under `mutex_`.
   std::optional<std::string> copied_rules_;
+  std::string update_error_;  ///< Of the latest update, or empty. Under `mutex_`.
   // Used by the thread.
   std::map<std::string, int64_t> copied_times_us_;  ///< By group: the last report sent or seen.
   EtcdClient etcd_;
   SavedRules known_;
   SavedRules saved_;
-  bool has_failed_ = false;
   bool has_mount_host_update_failed_ = false;
   std::jthread thread_;
 };

@@ -33,14 +33,15 @@ IpAddress get_ip_address(const SocketAddress& address) {
   return {AF_INET6, ipv6.sin6_port, bytes, ipv6.sin6_scope_id};
 }
 
-/// The start of the kernel's reply; all zeros if that is an error. Empty if the kernel cannot be
+/// The start of the kernel's reply; `Reply{}` if that is an error. Empty if the kernel cannot be
 /// asked. It replies within `send`.
 template <typename Reply, typename Request>
-std::optional<Reply> call_netlink(int protocol, uint16_t type, const Request& body) {
+std::optional<Reply> call_netlink(int protocol, uint16_t type, const Request& body,
+                                  uint16_t flags = NLM_F_REQUEST) {
   const struct {
     nlmsghdr header;
     Request body;
-  } request{{.nlmsg_len = sizeof request, .nlmsg_type = type, .nlmsg_flags = NLM_F_REQUEST}, body};
+  } request{{.nlmsg_len = sizeof request, .nlmsg_type = type, .nlmsg_flags = flags}, body};
   struct {
     nlmsghdr header;
     Reply body;
@@ -111,6 +112,20 @@ std::optional<LocalPeer> find_local_peer(int socket, const SocketAddress& peer_a
   SocketAddress own_address;
   if (getsockname(socket, own_address.get(), &own_address.length) != 0) return LocalPeer{};
   return find_local_peer(own_address, peer_address);
+}
+
+tl::expected<void, std::string> check_tcp_peer_lookup() {
+  // A dump that selects no state ends at once, with 0 or a negative errno value.
+  struct DumpEnd {
+    int status = -ENOENT;
+  };
+  const inet_diag_req_v2 request{.sdiag_family = AF_INET, .sdiag_protocol = IPPROTO_TCP};
+  const auto end = call_netlink<DumpEnd>(NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, request,
+                                         NLM_F_REQUEST | NLM_F_DUMP);
+  if (end && end->status == 0) return {};
+  return tl::make_unexpected(
+      "the kernel cannot name the users of local TCP clients; run `modprobe tcp_diag`, and permit "
+      "AF_NETLINK sockets, or listen only on Unix sockets");
 }
 
 }  // namespace rangefs

@@ -26,4 +26,7 @@ std::optional<LocalPeer> find_local_peer(const SocketAddress& own_address,
 /// The same for an accepted TCP or Unix socket.
 std::optional<LocalPeer> find_local_peer(int socket, const SocketAddress& peer_address);
 
+/// Fails if the kernel can name the user of no TCP socket, so that no local peer could be admitted.
+tl::expected<void, std::string> check_tcp_peer_lookup();
+
 }  // namespace rangefs

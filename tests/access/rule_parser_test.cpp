@@ -12,11 +12,13 @@ TEST(RuleParserTest, ErrorsNameTheLineAndTheKey) {
       {"user = 5", "rules:3: user: a [[client]] table has only the keys"},
       {"users = 5", "rules:3: users: also requires groups"},
       {"users = []", "rules:3: users: the array is empty"},
-      {"users = -1", "rules:3: users: \"-1\" is neither a user ID nor a user"},
+      {"users = -1", "rules:3: users: \"-1\" is neither a name nor an ID"},
       {"users = 4294967296", "rules:3: users: \"4294967296\" is neither"},
       {"groups = '9-1'", "rules:3: groups: the range 9-1 is empty"},
       {"groups = 1.5", "rules:3: groups: each value must be"},
       {"map_to_user = [1, 2]", "rules:3: map_to_user: the value must be one user"},
+      {"map_to_user = 1\nmap_to_groups = [1,2,3,4,5,6,7,8,9,10,11,12,13,14,15,16,17,18]",
+       "rules:4: map_to_groups: list at most 17 groups"},
       {"map_to_groups = 1", "rules:3: map_to_groups: also requires map_to_user"},
       {"paths = '/a/../b'", "rules:3: paths: \"/a/../b\" contains . or .."},
       {"paths = '/a/*'", "rules:3: paths: \"/a/*\" contains *"},
@@ -65,8 +67,7 @@ TEST(RuleParserTest, FirstMatchingRuleApplies) {
     const Endpoint endpoint = parse_endpoint(address).value();
     const ClientRule* rule =
         rules.find_rule({resolve_endpoint(endpoint)->front(), endpoint.unix_path, subject});
-    EXPECT_EQ(rule != nullptr ? rule->access.mapped_user.value_or(UserIdentity{}).uid : 0,
-              expected_uid)
+    EXPECT_EQ(rule != nullptr ? rule->accounts.mapped_user : "0", std::to_string(expected_uid))
         << address << " " << subject;
   }
 }
