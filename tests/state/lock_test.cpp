@@ -135,6 +135,16 @@ TEST_F(LockTest, ExpiredClientKeepsItsLockUntilAConflict) {
   EXPECT_EQ(holder.call_server().status, Status::kBadSession);
 }
 
+TEST_F(LockTest, WriteOnlyOpenAllowsASharedLock) {
+  TestClient& writer = add_client("writer");
+  TestClient& reader = add_client("reader");
+  const OpenFile written = writer.open_file("ledger", kShareWrite | kWantNoDelegation);
+  const OpenFile file = reader.open_file("ledger");
+  EXPECT_EQ(writer.lock_record(written, 0, LockType::kRead), Status::kOk);
+  EXPECT_EQ(reader.lock_record(file, 0, LockType::kWrite), Status::kDenied);
+  EXPECT_EQ(reader.lock_record(file, 0, LockType::kRead), Status::kOk);
+}
+
 TEST_F(LockTest, RejectsInvalidRangesAndModes) {
   TestClient& client = add_client("client");
   const OpenFile file = client.open_file("ledger", kShareRead);

@@ -94,6 +94,9 @@ class AcquireOperation final : public LockOperation {
 
   bool request_ranges() override {
     if (!callback_ || std::exchange(has_requested_ranges_, true)) return false;
+    // A shared range includes the right to cache its data.
+    if (lock_.kind == LockKind::kShared && (file_.share_access & nfs::kShareRead) == 0)
+      return false;
     if (const ScanAction action = advance_scan(core_, *open_, lock_); action != ScanAction::kNone) {
       return action == ScanAction::kWait;
     }
@@ -488,8 +491,11 @@ void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
                   const LockRequest& request, Callback<Grantor> callback,
                   std::shared_ptr<AttachedRead> read, Request* parent,
                   const std::shared_ptr<LockUndo>& undo) {
+  // `flock` works on any descriptor. For `fcntl`, the served process's kernel has checked the mode.
+  const bool needs_access =
+      request.type != LockType::kShared || !core.options.serves_other_processes;
   const Result<HeldLock> lock =
-      check_open(core, *open, get_required_access(request.type)).and_then([&] {
+      check_open(core, *open, needs_access ? get_required_access(request.type) : 0).and_then([&] {
         return convert_lock_request(*open, request);
       });
   if (!lock) return callback(tl::make_unexpected(lock.error()));

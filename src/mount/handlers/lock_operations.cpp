@@ -259,6 +259,11 @@ void FileSystem::acquire_flock(fuse_req_t request, Inode& inode, OpenHandle& han
   const client::Callback<client::File> on_opened =
       [=, this, &inode, &handle](const client::Result<client::File>& opened) {
         interrupts_.finish_request(ticket);
+        // This project's server also grants a shared lock through a write-only open.
+        if (!opened && client::get_errno(opened.error()) == EACCES &&
+            lock.type == client::LockType::kShared) {
+          return acquire_flock(request, inode, handle, lock, std::nullopt);
+        }
         // Even a non-blocking lock waits for an unreachable server.
         if (!opened && opened.error().code != client::ErrorCode::kTimedOut)
           return reply_error(request, opened.error());

@@ -53,7 +53,7 @@ NfsResult<std::vector<nfs::Stateid>> transfer_locks(ServerState& server, FileSta
     const LockState& lock_state =
         update_lock_state(file, holder, open, owner, find_owner_id(file, client, owner));
     for (const auto& [range, is_exclusive] : locks) {
-      RANGEFS_RETURN_IF_ERROR(check_open_mode(open, is_exclusive));
+      if (is_exclusive) RANGEFS_RETURN_IF_ERROR(check_open_mode(open, is_exclusive));
       RANGEFS_RETURN_IF_ERROR(
           transfer_lock(server, file, client, extents,
                         {lock_state.owner_id,

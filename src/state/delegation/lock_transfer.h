@@ -9,7 +9,7 @@
 
 namespace rangefs {
 
-/// Whether `open` allows a lock or an extent of this mode.
+/// Whether `open` allows an extent of this mode, or an exclusive lock.
 Status check_open_mode(const OpenState& open, bool is_exclusive);
 
 /// Takes the parts of the locks that are in the client's delegated bytes. The rest is at the server

@@ -192,8 +192,11 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
   if (state.open == nullptr || (state.lock == nullptr) != args.locker.is_new_owner) {
     return Status::kBadStateid;
   }
+  // Write access also allows a shared lock, which `flock` needs.
   const uint32_t required_access =
-      lock.kind == LockKind::kShared ? nfs::kShareRead : nfs::kShareWrite;
+      lock.kind == LockKind::kShared && (state.open->access & nfs::kShareRead) != 0
+          ? nfs::kShareRead
+          : nfs::kShareWrite;
   if ((state.open->access & required_access) == 0) return Status::kOpenMode;
 
   if (args.is_reclaim) {
