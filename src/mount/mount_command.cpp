@@ -94,7 +94,7 @@ void add_mount_command(CLI::App& app) {
       ->add_option("-o,--options", arguments->options,
                    "Comma-separated: tls_ca=FILE, tls_cert=FILE, tls_key=FILE, "
                    "tls_server_name=NAME, connect_timeout=SECONDS, cache_mib=N, all_groups, "
-                   "nodelegations, and FUSE options such as ro")
+                   "nodelegations, shared_mappings, and FUSE options such as ro")
       ->delimiter(',')
       ->allow_extra_args(false);
   command->add_flag("--daemon", arguments->is_daemon,

@@ -84,6 +84,8 @@ tl::expected<MountOptions, std::string> parse_mount_options(
       result.client.connects_to_all_groups = true;
     } else if (option == "nodelegations") {
       result.client.use_delegations = false;
+    } else if (option == "shared_mappings") {
+      result.allows_shared_mappings = true;
     } else if (!is_generic_option(name)) {
       result.fuse_options.push_back(option);
     }

@@ -173,7 +173,8 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   {
     std::optional<KernelChannel> channel;
     PageInvalidator invalidator;
-    FileSystem file_system(client, *root, invalidator, options.mountpoint);
+    FileSystem file_system(client, *root, invalidator, options.mountpoint,
+                           options.allows_shared_mappings);
     session = create_session(options, file_system);
     if (!session) return tl::make_unexpected("invalid mount option");
     if (fuse_session_mount(session.get(), options.mountpoint.c_str()) != 0) {
@@ -189,7 +190,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     if (predecessor)
       file_system.get_fence().get_lost_locks().set_predecessor(std::move(predecessor));
     file_system.get_size_refresher().set_device(*device);
-    channel.emplace(session.get(), file_system.get_fence());
+    channel.emplace(session.get(), file_system.get_fence(), options.allows_shared_mappings);
     invalidator.set_session(session.get());
     fence = &file_system.get_fence();
     directory_cache = &file_system.get_directory_cache();

@@ -96,7 +96,7 @@ def run_program(options, comparison, stack):
     stack.callback(deployment.stop_processes)
     deployment.start_server()
     for index in range(MOUNT_COUNT):
-        deployment.start_mount(f"mount{index}")
+        deployment.start_mount(f"mount{index}", "-o", "shared_mappings")
 
     generator = random.Random(options.seed)
     agents = start_agents(deployment, reference_directory, stack)

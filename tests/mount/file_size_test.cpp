@@ -85,6 +85,15 @@ class FileSizeTest : public TwoMountFixture {
   std::string other_path_;
 };
 
+class MappedFileSizeTest : public FileSizeTest {
+ protected:
+  void SetUp() override {
+    if (!has_kernel("6.16")) GTEST_SKIP() << "this test needs Linux 6.16";
+    mount_options_ = "shared_mappings";
+    FileSizeTest::SetUp();
+  }
+};
+
 TEST_F(FileSizeTest, AppendUnderALockFindsTheEndAndReportsItsOffset) {
   for (const auto& [open_flags, write_flags] : {std::pair{O_APPEND, 0}, {0, RWF_APPEND}}) {
     const UniqueFd file = open_ledger(O_RDWR | open_flags);
@@ -150,8 +159,7 @@ TEST_F(FileSizeTest, KernelCopiesUnderALockAreComplete) {
               std::string(10'000, 'a') + std::string(20'000, 'b'));
 }
 
-TEST_F(FileSizeTest, MappingUnderALockReachesTheNewEnd) {
-  if (!has_kernel("6.16")) GTEST_SKIP() << "this test needs Linux 6.16";
+TEST_F(MappedFileSizeTest, MappingUnderALockReachesTheNewEnd) {
   Mapping mapping(path_, 2 * kRecordSize);
   ASSERT_EQ(mapping.load_text(0), "head");
   hand_over_contents(mapping.get_descriptor(), "head....");
@@ -189,8 +197,7 @@ TEST_F(FileSizeTest, LockInANewlyDelegatedFileShowsTheSizeOfAnotherOpenFile) {
   EXPECT_EQ(lseek(file.get(), 0, SEEK_CUR), 16);
 }
 
-TEST_F(FileSizeTest, LockInOneFileExtendsAMappingWithoutADescriptor) {
-  if (!has_kernel("6.16")) GTEST_SKIP() << "this test needs Linux 6.16";
+TEST_F(MappedFileSizeTest, LockInOneFileExtendsAMappingWithoutADescriptor) {
   const UniqueFd index(open((path_ + ".idx").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
   // A descriptor of another file system with the same inode number.
   const UniqueFd other(open(other_path_.c_str(), O_RDONLY | O_CLOEXEC));
@@ -238,8 +245,7 @@ TEST_F(FileSizeTest, LockInOneGroupGuardsAppendsInAnother) {
        open_path(second.get_path("volume1/data"), O_APPEND)});
 }
 
-TEST_F(FileSizeTest, LockInOneFileExtendsAnUnusedMappingWithManyOpenFiles) {
-  if (!has_kernel("6.16")) GTEST_SKIP() << "this test needs Linux 6.16";
+TEST_F(MappedFileSizeTest, LockInOneFileExtendsAnUnusedMappingWithManyOpenFiles) {
   const auto unrelated_files = open_other_files(path_, 20);
   const UniqueFd index = open_path(path_ + ".idx");
   Mapping mapping(path_, kRecordSize);

@@ -3,7 +3,6 @@
 #include "mount/support/mapping.h"
 
 #include <fmt/core.h>
-#include <gmock/gmock.h>
 #include <sys/file.h>
 #include <sys/mount.h>
 
@@ -17,16 +16,28 @@ namespace {
 
 using MappingSupportTest = MountFixture;
 
-TEST_F(MappingSupportTest, SharedMappingsNeedAKernelWithoutTemporaryPages) {
-  const std::string path = start_mount().get_path();
+/// Returns 0 or the errno of a shared mapping of a new file at `path`.
+int try_map_shared(const std::string& path, int flags = O_RDWR) {
   write_text_file(path, "....");
-  int error_number = 0;
   try {
-    EXPECT_EQ(Mapping(path, 4).load_text(0), "....");
+    EXPECT_EQ(Mapping(path, 4, flags).load_text(0), "....");
+    return 0;
   } catch (const std::system_error& error) {
-    error_number = error.code().value();
+    return error.code().value();
   }
-  EXPECT_EQ(error_number, has_kernel("6.16") ? 0 : ENODEV);
+}
+
+TEST_F(MappingSupportTest, SharedMappingsNeedTheOption) {
+  const MountProcess& mount = start_mount();
+  for (const char* name : {"ledger", "ledger-shm"}) {
+    for (const int flags : {O_RDWR, O_RDONLY}) {
+      EXPECT_EQ(try_map_shared(mount.get_path(name), flags), ENODEV) << name;
+    }
+  }
+}
+
+TEST_F(MappingSupportTest, SharedMappingsNeedAKernelWithoutTemporaryPages) {
+  EXPECT_EQ(try_map_shared(start_mapping_mount().get_path()), has_kernel("6.16") ? 0 : ENODEV);
 }
 
 class MappingTest : public MountFixture {
@@ -36,8 +47,8 @@ class MappingTest : public MountFixture {
     MountFixture::SetUp();
     if (IsSkipped()) return;
     start_server(server_options_);
-    first_ = &start_mount();
-    second_ = &start_mount();
+    first_ = &start_mapping_mount();
+    second_ = &start_mapping_mount();
     write_text_file(first_->get_path(), "............");
   }
 
@@ -307,8 +318,8 @@ class FullDiskTest : public MappingTest {
     setenv("TMPDIR", disk_.get_path().c_str(), 1);
     start_server({.log_size_mib = 16});
     setenv("TMPDIR", default_directory.c_str(), 1);
-    first_ = &start_mount();
-    second_ = &start_mount();
+    first_ = &start_mapping_mount();
+    second_ = &start_mapping_mount();
     write_text_file(first_->get_path(), "............");
     probe_.reset(open(first_->get_path("probe").c_str(), O_WRONLY | O_CREAT | O_DSYNC, 0644));
   }
@@ -515,67 +526,6 @@ TEST_F(MappingTest, NameOfAWalIndexAloneChangesNoLock) {
     EXPECT_EQ(other.try_set_lock(F_WRLCK, 0, 4096), 0);
     other.set_lock(F_UNLCK, 0, 4096);
   }
-}
-
-// SQLite would skip recovery, although the other mount can die without writing its index back.
-TEST_F(MappingTest, WalIndexOfAnotherMountNeverShowsASharedLock) {
-  constexpr off_t kUserLockOffset = 128;
-  const auto lock_database = [&](const MountProcess& mount) {
-    const AgentFile database = open_file(mount.get_path());
-    struct flock lock {
-      .l_type = F_RDLCK, .l_start = 0x4000'0002, .l_len = 510
-    };
-    EXPECT_EQ(database.agent.make_call(SYS_fcntl, {database.descriptor, F_SETLKW, &lock}), 0);
-    return open_file(database.agent, mount.get_path("ledger-shm"));
-  };
-  const AgentFile user = lock_database(*first_);
-  struct flock lock {
-    .l_type = F_RDLCK, .l_start = kUserLockOffset, .l_len = 1
-  };
-  ASSERT_EQ(user.agent.make_call(SYS_fcntl, {user.descriptor, F_SETLK, &lock}), 0);
-  for (const MountProcess* mount : {first_, second_}) {
-    const AgentFile index = lock_database(*mount);
-    lock = {.l_type = F_WRLCK, .l_start = kUserLockOffset, .l_len = 1};
-    ASSERT_EQ(index.agent.make_call(SYS_fcntl, {index.descriptor, F_GETLK, &lock}), 0);
-    EXPECT_EQ(lock.l_type, mount == first_ ? F_RDLCK : F_WRLCK);
-  }
-}
-
-TEST_F(MappingTest, SqliteWalIsUsedByOneMountAtATime) {
-  const std::array paths{first_->get_path("bank.db"), second_->get_path("bank.db")};
-  const auto run_sql = [](const std::string& path, const std::string& sql) {
-    return run_command({"sqlite3", path, sql}).output;
-  };
-  ASSERT_EQ(run_sql(paths[0], "PRAGMA journal_mode=WAL; CREATE TABLE entry(amount);"), "wal\n");
-  // Each `.system` runs while the outer process has the database open.
-  const std::string insert = "\"INSERT INTO entry VALUES (1)\"";
-  const std::string output = run_command({"sqlite3", paths[0], "INSERT INTO entry VALUES (1)",
-                                          fmt::format(".system sqlite3 {} {}", paths[0], insert),
-                                          fmt::format(".system sqlite3 {} {}", paths[1], insert),
-                                          "SELECT 'count=' || count(*) FROM entry"})
-                                 .output;
-  EXPECT_THAT(output, testing::AllOf(testing::HasSubstr("count=2"), testing::HasSubstr("lock")));
-  EXPECT_EQ(run_sql(paths[1], "INSERT INTO entry VALUES (1); SELECT count(*) FROM entry"), "3\n");
-}
-
-TEST_F(MappingTest, SqliteWalKeepsEveryCommitFromTwoMounts) {
-  const std::array paths{first_->get_path("bank.db"), second_->get_path("bank.db")};
-  ASSERT_EQ(run_command({"sqlite3", paths[0], "PRAGMA journal_mode=WAL; CREATE TABLE entry(data);"})
-                .output,
-            "wal\n");
-  std::string sql;
-  for (int index = 0; index < 30; ++index) sql += "INSERT INTO entry VALUES (zeroblob(3000));";
-  std::list<ChildProcess> processes;
-  for (int index = 0; index < 6; ++index) {
-    processes.emplace_back(
-        std::vector<std::string>{"sqlite3", "-cmd", ".timeout 60000", paths[index % 2], sql});
-  }
-  for (ChildProcess& process : processes) {
-    EXPECT_EQ(process.wait_for_exit(), 0) << process.get_output();
-  }
-  EXPECT_EQ(run_command({"sqlite3", paths[1], "SELECT count(*) FROM entry; PRAGMA integrity_check"})
-                .output,
-            "180\nok\n");
 }
 
 }  // namespace

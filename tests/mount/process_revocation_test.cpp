@@ -88,7 +88,7 @@ TEST_F(ProcessRevocationTest, EndsAWaitOnOneMountForAnInheritedFlock) {
 
 TEST_F(ProcessRevocationTest, ProgramCannotStoreIntoItsMappingAfterwards) {
   if (!has_kernel("6.16")) GTEST_SKIP() << "this test needs Linux 6.16";
-  MountProcess& mount = start_mount();
+  MountProcess& mount = start_mapping_mount();
   const AgentFile waiter = open_file(start_mount().get_path());
   ASSERT_EQ(waiter.agent.write_text(waiter.descriptor, 0, "...."), 4);
   const AgentFile holder = open_file(mount.get_path());

@@ -13,7 +13,7 @@ class SlowFileTest : public MountFixture {
     MountFixture::SetUp();
     if (IsSkipped()) return;
     holder_ = &start_mount();
-    jobs_ = &start_mount();
+    jobs_ = &start_mapping_mount();
     write_text_file(holder_->get_path("slow"), std::string(2 * kRecordSize, '.'));
     ASSERT_EQ(open_file(holder_->get_path("slow")).try_lock(1), 0);
   }

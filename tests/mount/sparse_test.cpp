@@ -60,7 +60,7 @@ TEST_F(SparseTest, SeekFindsDataAndHoles) {
 
 TEST_F(SparseTest, MappedStoresCountAsDataAndSurviveARepeatAfterAPunch) {
   if (!has_kernel("6.16")) GTEST_SKIP() << "this test needs Linux 6.16";
-  const std::string path = start_mount().get_path();
+  const std::string path = start_mapping_mount().get_path();
   write_text_file(path, "");
   std::filesystem::resize_file(path, 2 * kMebibyte);
   Mapping mapping(path, 2 * kMebibyte);

@@ -193,13 +193,13 @@ class Deployment:
 
         return wait_until(find_primary)
 
-    def start_mount(self, name):
+    def start_mount(self, name, *arguments):
         mount_point = self.directory / name
         if name not in self.mounts:
             mount_point.mkdir()
         host = self.client_hosts[int(name.removeprefix("mount"))]
         self.mounts[name] = self.start_process(
-            host, name, self.program, "mount", self.addresses, mount_point
+            host, name, self.program, "mount", self.addresses, mount_point, *arguments
         )
         wait_until(lambda: is_mount_serving(mount_point))
 

@@ -52,6 +52,7 @@ off_t WalIndexRegistry::record_lock_request(Inode& inode, const struct flock& lo
 void WalIndexRegistry::remove_file(Inode& inode) {
   databases_.erase(&inode);
   inode.is_wal_index = false;
+  inode.wal_index_memory.deactivate();
 }
 
 }  // namespace rangefs::mount

@@ -19,12 +19,12 @@ class WalIndexRegistry {
   /// Notes the request, and returns what to add to its offset: 0 unless it is for SQLite's lock on
   /// a WAL index.
   [[nodiscard]] off_t record_lock_request(Inode& inode, const struct flock& lock);
+  /// Whether `index` has the name of the WAL index of a database that SQLite has locked.
+  [[nodiscard]] bool has_locked_database(const Inode& index);
   /// Call at the last close.
   void remove_file(Inode& inode);
 
  private:
-  [[nodiscard]] bool has_locked_database(const Inode& index);
-
   std::mutex mutex_;  ///< Guards the name keys of all inodes.
   absl::flat_hash_set<const Inode*> databases_;
 };

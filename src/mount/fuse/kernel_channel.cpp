@@ -1,6 +1,7 @@
 #include "mount/fuse/kernel_channel.h"
 
 #include <linux/fuse.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include "base/check.h"
@@ -21,8 +22,12 @@ thread_local uint32_t additional_open_flags = 0;
 
 }  // namespace
 
-KernelChannel::KernelChannel(fuse_session* session, RequestFilter& filter)
-    : session_(session), filter_(filter), writer_(fuse_session_fd(session)) {
+KernelChannel::KernelChannel(fuse_session* session, RequestFilter& filter,
+                             bool allows_shared_mappings)
+    : session_(session),
+      allows_shared_mappings_(allows_shared_mappings),
+      filter_(filter),
+      writer_(fuse_session_fd(session)) {
   RANGEFS_CHECK(instance == nullptr);
   instance = this;
   const fuse_custom_io functions{.writev = write_reply, .read = read_request};
@@ -35,6 +40,16 @@ ssize_t KernelChannel::refuse_request(uint64_t unique_id) {
   fuse_out_header reply{.len = sizeof reply, .error = -EIO, .unique = unique_id};
   iovec part{&reply, sizeof reply};
   return writer_.write_reply(unique_id, {&part, 1});
+}
+
+void KernelChannel::add_capabilities(fuse_init_out& init) const {
+  init.flags |= FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT;
+  if (!allows_shared_mappings_) return;
+  if (kernel_minor_version_ >= kMinSharedMappingMinorVersion) {
+    init.flags2 |= kAllowSharedMappings;
+  } else {
+    spdlog::warn("option shared_mappings needs Linux 6.16; MAP_SHARED fails with ENODEV");
+  }
 }
 
 ssize_t KernelChannel::read_request(int descriptor, void* buffer, size_t size,
@@ -67,13 +82,8 @@ ssize_t KernelChannel::write_reply(int descriptor, iovec* parts, int part_count,
   // The kernel sends no other request before it has the INIT reply.
   if (!instance->has_sent_init_reply_) {
     instance->has_sent_init_reply_ = true;
-    if (part_count > 1) {
-      auto& init = *static_cast<fuse_init_out*>(last_part.iov_base);
-      init.flags |= FUSE_PARALLEL_DIROPS | FUSE_INIT_EXT;
-      if (instance->kernel_minor_version_ >= kMinSharedMappingMinorVersion) {
-        init.flags2 |= kAllowSharedMappings;
-      }
-    }
+    if (part_count > 1)
+      instance->add_capabilities(*static_cast<fuse_init_out*>(last_part.iov_base));
   } else if (additional_open_flags != 0) {
     char* end = static_cast<char*>(last_part.iov_base) + last_part.iov_len;
     (reinterpret_cast<fuse_open_out*>(end) - 1)->open_flags |= additional_open_flags;
@@ -82,8 +92,8 @@ ssize_t KernelChannel::write_reply(int descriptor, iovec* parts, int part_count,
 }
 
 void KernelChannel::reply_open(fuse_req_t request, uint64_t file_handle,
-                               const fuse_entry_param* entry) {
-  const fuse_file_info info{.direct_io = 1, .fh = file_handle};
+                               const fuse_entry_param* entry, bool is_cached) {
+  const fuse_file_info info{.direct_io = is_cached ? 0U : 1U, .fh = file_handle};
   additional_open_flags = FOPEN_PARALLEL_DIRECT_WRITES;
   entry != nullptr ? fuse_reply_create(request, entry, &info) : fuse_reply_open(request, &info);
   additional_open_flags = 0;

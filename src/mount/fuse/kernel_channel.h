@@ -7,6 +7,7 @@
 #include "mount/fuse/reply_writer.h"
 
 struct fuse_in_header;
+struct fuse_init_out;
 
 namespace rangefs::mount {
 
@@ -26,23 +27,27 @@ class RequestFilter {
 class KernelChannel {
  public:
   /// Construct after mounting and before the first request; destroy after the last reply.
-  KernelChannel(fuse_session* session, RequestFilter& filter);
+  KernelChannel(fuse_session* session, RequestFilter& filter, bool allows_shared_mappings);
   ~KernelChannel();
 
   ReplyWriter& get_reply_writer() { return writer_; }
 
-  /// Replies to OPEN, or to CREATE if `entry` is not null. The file bypasses the page cache, which
-  /// locking would neither flush nor invalidate. Writes within its size do not exclude each other.
-  static void reply_open(fuse_req_t request, uint64_t file_handle, const fuse_entry_param* entry);
+  /// Replies to OPEN, or to CREATE if `entry` is not null. Unless `is_cached`, the file bypasses
+  /// the page cache, which locking would neither flush nor invalidate, and writes within its size
+  /// do not exclude each other. A cached file can be mapped shared on every kernel and mount.
+  static void reply_open(fuse_req_t request, uint64_t file_handle, const fuse_entry_param* entry,
+                         bool is_cached);
   /// Discards the kernel's copy of a file's attributes. Waits for no request.
   static void invalidate_attributes(fuse_ino_t node_id);
 
  private:
   ssize_t refuse_request(uint64_t unique_id);
+  void add_capabilities(fuse_init_out& init) const;
   static ssize_t read_request(int descriptor, void* buffer, size_t size, void* user_data);
   static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* user_data);
 
   fuse_session* session_;
+  const bool allows_shared_mappings_;
   uint32_t kernel_minor_version_ = 0;  ///< Used only by the thread that handles INIT.
   std::atomic<bool> has_sent_init_reply_ = false;
   RequestFilter& filter_;

@@ -28,6 +28,7 @@ std::shared_ptr<CompletionGroup> FileSystem::make_commit_reply(fuse_req_t reques
 
 void FileSystem::record_truncation(Inode& inode, uint64_t size) {
   inode.kernel_size.record_truncation(size);
+  inode.wal_index_memory.truncate_bytes(size);
   if (inode.is_mapped) inode.mapped_file->clear_failures(size);
   // Another client can have extended the file since.
   if (!inode.writable_files.get_any_file().is_delegated()) revalidator_.mark_size_stale(inode);
@@ -106,11 +107,8 @@ void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_
     inode.mapped_file->may_have_writable_mapping = false;
   discard_notices_.remove_description(info->fh);
   if (inode.is_mapped && inode.read_write_files.is_empty() && inode.mapped_file->has_failures()) {
-    // SQLite rebuilds a WAL index after its last close.
-    if (!inode.is_wal_index) {
-      for (const uint64_t file_handle : revalidator_.list_exclusive_lock_handles())
-        discard_notices_.add_description(file_handle);
-    }
+    for (const uint64_t file_handle : revalidator_.list_exclusive_lock_handles())
+      discard_notices_.add_description(file_handle);
     inode.mapped_file->discard_failures();
     spdlog::error("discarding the stores into inode {} that the server refused",
                   inode.inode_number);

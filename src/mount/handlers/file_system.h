@@ -41,9 +41,10 @@ struct DirectoryStream {
 class FileSystem {
  public:
   FileSystem(client::Client& client, const client::Node& root, PageInvalidator& invalidator,
-             const std::string& mountpoint)
+             const std::string& mountpoint, bool allows_shared_mappings)
       : client_(client),
         invalidator_(invalidator),
+        allows_shared_mappings_(allows_shared_mappings),
         inodes_(root),
         directory_cache_(client),
         size_refresher_(client, inodes_, mountpoint),
@@ -232,6 +233,12 @@ class FileSystem {
   /// Drops the cached pages of `inode`, and keeps `group` until then.
   void drop_pages(Inode& inode, const std::shared_ptr<CompletionGroup>& group);
 
+  // wal_index_operations.cpp
+  /// From here on, the file's pages are those of its WalIndexMemory.
+  void activate_wal_index(Inode& inode);
+  void write_wal_index(fuse_req_t request, Inode& inode, std::string_view data, off_t offset,
+                       const fuse_file_info& info);
+
   // write_back_operations.cpp
   /// A call that must not succeed before its process's stores have reached the server.
   struct WriteBackCall {
@@ -322,6 +329,7 @@ class FileSystem {
 
   client::Client& client_;
   PageInvalidator& invalidator_;
+  const bool allows_shared_mappings_;
   CredentialCache credentials_;
   // Request loop only.
   OpenPredictor open_predictor_{client_};

@@ -26,8 +26,7 @@ void write_changes(Inode& inode, const client::File& file, std::vector<MappedFil
           if (result) return;
           if (result.error().code == client::ErrorCode::kLockLost)
             inode->mapped_file->record_loss();
-          // No other client reads a WAL index, and the copies keep its bytes for this mount.
-          if (!inode->is_wal_index) group->record_error(client::get_errno(result.error()));
+          group->record_error(client::get_errno(result.error()));
         });
   }
 }
@@ -37,12 +36,11 @@ void write_changes(Inode& inode, const client::File& file, std::vector<MappedFil
 void FileSystem::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
                             fuse_file_info* info) {
   Inode& inode = inodes_.get_inode(node_id);
-  if (!fence_.may_read_pages(inode)) return static_cast<void>(fuse_reply_err(request, EIO));
-  // SQLite would die of SIGBUS. With an empty index, it gets EIO from its next read, write or lock.
-  if (inode.is_wal_index && files_.get_handle(info).file.is_lost() &&
-      inode.read_write_files.has_lost_file()) {
-    return static_cast<void>(fuse_reply_buf(request, std::string(size, '\0').data(), size));
+  if (inode.wal_index_memory.is_active()) {
+    const std::string data = inode.wal_index_memory.read_bytes(offset, size);
+    return static_cast<void>(fuse_reply_buf(request, data.data(), data.size()));
   }
+  if (!fence_.may_read_pages(inode)) return static_cast<void>(fuse_reply_err(request, EIO));
   if (!inode.mapped_file) inode.mapped_file = std::make_unique<MappedFile>();
   const bool is_read_write = files_.get_handle(info).access == client::Access::kReadWrite;
   // A store could not be written back, and a revoked process's would show in every mapping.

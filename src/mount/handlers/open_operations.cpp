@@ -40,8 +40,8 @@ FileSystem::Open FileSystem::make_open(fuse_req_t request, fuse_ino_t node_id, i
 
 void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
   Inode& inode = inodes_.get_inode(node_id);
-  // A new connection would share its pages with the revoked ones. See `read_pages`.
-  if (inode.is_wal_index && inode.read_write_files.has_lost_file()) {
+  // A new connection would share its pages with the revoked ones.
+  if (inode.wal_index_memory.is_active() && inode.writable_files.has_lost_file()) {
     return static_cast<void>(fuse_reply_err(request, EIO));
   }
   Open open = make_open(request, node_id, info->flags);
@@ -124,7 +124,12 @@ void FileSystem::finish_open(const Open& open, client::File file, uint64_t open_
   inodes_.revoke_attribute_timeout(inode);
   revalidator_.add_handle(handle, inode, handle.file.get_node().attributes.size, open_token);
   if (handle.access != client::Access::kRead) inode.writable_files.add_file(handle.file);
-  if (handle.access == client::Access::kReadWrite) inode.read_write_files.add_file(handle.file);
+  const bool is_read_write = handle.access == client::Access::kReadWrite;
+  if (is_read_write && wal_indexes_.has_locked_database(inode)) activate_wal_index(inode);
+  const bool is_cached = inode.wal_index_memory.is_active();
+  if (is_read_write && allows_shared_mappings_ && !is_cached) {
+    inode.read_write_files.add_file(handle.file);
+  }
   // Another client can have changed the size between the kernel's lookup and `add_handle`.
   const bool has_missed_size =
       inode.kernel_size.get_latest() != handle.file.get_node().attributes.size ||
@@ -133,12 +138,12 @@ void FileSystem::finish_open(const Open& open, client::File file, uint64_t open_
   if (has_missed_size && !is_create) {
     return invalidator_.run_task(
         inode.node_id, [this, &inode] { return revalidator_.refresh_file(inode); },
-        [request = open.request, file_handle = info.fh](bool /*is_refreshed*/) {
-          KernelChannel::reply_open(request, file_handle, nullptr);
+        [request = open.request, file_handle = info.fh, is_cached](bool /*is_refreshed*/) {
+          KernelChannel::reply_open(request, file_handle, nullptr, is_cached);
         });
   }
   if (has_missed_size) revalidator_.start_refresh(inode);
-  KernelChannel::reply_open(open.request, info.fh, is_create ? &entry : nullptr);
+  KernelChannel::reply_open(open.request, info.fh, is_create ? &entry : nullptr, is_cached);
 }
 
 }  // namespace rangefs::mount

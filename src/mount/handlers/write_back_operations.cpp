@@ -74,7 +74,6 @@ void FileSystem::write_back_pages(const WriteBackCall& call, Inode& inode,
   };
   if (std::erase(inodes, inode.shared_from_this()) > 0)
     write_back_file(inode.shared_from_this(), call);
-  std::erase_if(inodes, [](const auto& mapped) { return mapped->is_wal_index.load(); });
   if (inodes.empty()) return;
 
   // A lock in one file can guard another, also for another process. munmap and exit write back by
@@ -117,8 +116,7 @@ void FileSystem::discard_failed_changes(const WriteBackCall* reporter,
                                         const std::function<void()>& next) {
   const auto group = std::make_shared<CompletionGroup>([next](int /*error_number*/) { next(); });
   for (const std::shared_ptr<Inode>& inode : inodes_.list_mapped_inodes()) {
-    // The mount keeps the locks of a WAL index until its last close.
-    if (inode->is_wal_index || !inode->mapped_file->discard_failures()) continue;
+    if (!inode->mapped_file->discard_failures()) continue;
     spdlog::error("a lock ends: discarding the stores into inode {} that the server refused",
                   inode->inode_number);
     if (reporter != nullptr) {

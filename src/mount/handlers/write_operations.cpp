@@ -164,9 +164,11 @@ void FileSystem::start_write(const WritePointer& write, const std::optional<Writ
 
 void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* data, size_t size,
                             off_t offset, fuse_file_info* info) {
+  Inode& inode = inodes_.get_inode(node_id);
+  if (inode.wal_index_memory.is_active())
+    return write_wal_index(request, inode, {data, size}, offset, *info);
   if (info->writepage) return write_pages(request, node_id, {data, size}, offset, info);
   const OpenHandle& handle = files_.get_handle(info);
-  Inode& inode = inodes_.get_inode(node_id);
   record_locked_request(inode, handle.file, offset);
   const bool is_stable =
       sync_predictor_.record_write(fuse_req_ctx(request)->pid) || (info->flags & O_DSYNC) != 0;

@@ -13,6 +13,7 @@
 #include "mount/inodes/last_attributes.h"
 #include "mount/inodes/mapped_file.h"
 #include "mount/inodes/split_append.h"
+#include "mount/inodes/wal_index_memory.h"
 #include "mount/locks/exclusive_lock_table.h"
 #include "mount/locks/lock_owner_table.h"
 #include "rangefs/client.h"
@@ -64,7 +65,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   LockOwnerTable lock_owners;
   std::atomic<size_t> open_count = 0;
   OpenFileList writable_files;
-  OpenFileList read_write_files;  ///< These can be mapped for writing.
+  /// The opens whose stores into a mapping go to the server. Empty without `shared_mappings`.
+  OpenFileList read_write_files;
   /// True from the first read into the kernel's page cache until the last close.
   std::atomic<bool> is_mapped = false;
   std::unique_ptr<MappedFile> mapped_file;  ///< Set once, by the request loop, before `is_mapped`.
@@ -74,7 +76,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   /// value from before the latest watch was requested, is the same.
   std::atomic<uint64_t> watch_generation = 1;
   std::atomic<uint64_t> watched_generation = 0;
-  std::atomic<bool> is_wal_index = false;
+  std::atomic<bool> is_wal_index = false;  ///< SQLite has requested a lock on it.
+  WalIndexMemory wal_index_memory;
 
   // Guarded by the WalIndexRegistry's mutex.
   absl::flat_hash_set<size_t> name_keys;  ///< Hashes of the names that the kernel has used.

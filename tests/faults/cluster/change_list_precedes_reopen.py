@@ -17,7 +17,7 @@ def read_mapping_under_lock(cluster):
     client = cluster.connect_client(delegations=False)
     guard, ledger = client.open("job.lock", "x+"), client.open("east/ledger", "x+")
     ledger.write(0, b"old".ljust(4096))
-    mount_point, mount = cluster.start_mount("mount")
+    mount_point, mount = cluster.start_mount("mount", "-o", "shared_mappings")
     job = cluster.start_agent("job")
     job.run_source(
         f"os.chdir({str(mount_point)!r}); guard = os.open('job.lock', os.O_RDWR)\n"

@@ -29,7 +29,7 @@ def check_counter(cluster):
     data = client.open("/west/data", "x+", permissions=0o666)
     data.write(0, b"00000000".ljust(8192))
     mount_gid = cluster.allocate_gid()
-    mount_point, _ = cluster.start_mount("mount", gid=mount_gid)
+    mount_point, _ = cluster.start_mount("mount", "-o", "shared_mappings", gid=mount_gid)
     program = cluster.start_agent("program")
     program.run_source(f"index = os.open('{mount_point}/east/index', os.O_RDWR)")
     program.run_source(

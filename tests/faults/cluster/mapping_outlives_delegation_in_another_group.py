@@ -18,7 +18,7 @@ DISCONNECTION_SECONDS = 3.5
 def read_mapping_under_lock(cluster):
     cluster.add_volume("/east", "east", "--mode=777")
     mount_gid = cluster.allocate_gid()
-    mount_point, _ = cluster.start_mount("mount", gid=mount_gid)
+    mount_point, _ = cluster.start_mount("mount", "-o", "shared_mappings", gid=mount_gid)
     job = cluster.start_agent("job")
     job.run_source(
         f"os.chdir({str(mount_point)!r})\n"

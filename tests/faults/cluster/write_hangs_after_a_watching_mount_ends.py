@@ -25,7 +25,7 @@ def check_write(cluster):
         "client = rangefs.Client(addresses); ledger = client.open('/east/ledger', 'x+')"
     )
     writer.run_source("ledger.write(0, bytes(8192))")
-    mount_point, mount_process = cluster.start_mount("mount")
+    mount_point, mount_process = cluster.start_mount("mount", "-o", "shared_mappings")
     viewer = cluster.start_agent("viewer")
     viewer.run_source(f"ledger = os.open('{mount_point}/east/ledger', os.O_RDONLY)")
     if IS_EXPIRED:

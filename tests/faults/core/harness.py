@@ -191,12 +191,12 @@ class Environment:
         agent.run_command(f"client = rangefs.Client({address!r}, name={name!r})")
         return agent
 
-    def start_mount(self, name, address=SERVER_ADDRESS):
+    def start_mount(self, name, address=SERVER_ADDRESS, options="rw"):
         """Returns the mount point and the process of the mount."""
         mount_point = os.path.join(self.directory, name)
         os.mkdir(mount_point)
         process = self.start_process(
-            [PROGRAM, "mount", address, mount_point],
+            [PROGRAM, "mount", address, mount_point, "-o", options],
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
         )

@@ -13,7 +13,7 @@ import harness
 def check_ledger(environment, is_control):
     environment.start_server("--lease-seconds", 3)
     proxy = harness.Proxy()
-    mount_point, _ = environment.start_mount("mount", proxy.address)
+    mount_point, _ = environment.start_mount("mount", proxy.address, "shared_mappings")
     job, successor = environment.start_agent(), environment.start_client("successor")
     job.run_command(
         f"os.chdir({mount_point!r}); guard = os.open('job.lock', os.O_RDWR | os.O_CREAT)\n"

@@ -13,7 +13,7 @@ import harness
 def check_truncation(environment, is_control):
     environment.start_server()
     proxy = harness.Proxy()
-    mount_point, _ = environment.start_mount("mount", proxy.address)
+    mount_point, _ = environment.start_mount("mount", proxy.address, "shared_mappings")
     reader = environment.start_client("reader")
     writer, poller = environment.start_agent(), environment.start_agent()
     for agent in (writer, poller):

@@ -16,7 +16,7 @@ UNRELATED_COUNT = 100
 
 
 def lock_unrelated_files():
-    with Deployment() as deployment:
+    with Deployment(shared_mappings=True) as deployment:
         batch, desktop, clerk = map(deployment.start_mount, ("batch", "desktop", "clerk"))
         holder, locker = Worker(deployment), Worker(deployment)
         writers = [Worker(deployment) for _ in range(BLOCKED_COUNT)]

@@ -104,7 +104,7 @@ def check_other_lock(deployment, worker, holder):
 
 
 def close_during_wait():
-    with Deployment() as deployment:
+    with Deployment(shared_mappings="--mapping" in sys.argv) as deployment:
         prefix = UNTRACEABLE_PREFIX if {"--untraceable", "--signal"} & set(sys.argv) else ()
         local = deployment.start_mount("local", prefix=prefix)
         remote = deployment.start_mount("remote")

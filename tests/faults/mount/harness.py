@@ -81,9 +81,11 @@ class Mount:
 
 class Deployment:
     """One server and its mounts. The server has default settings, apart from `server_options`,
-    a small log and --no-root-squash, which lets the root user create the test files."""
+    a small log and --no-root-squash, which lets the root user create the test files.
+    `shared_mappings` gives all mounts that option."""
 
-    def __init__(self, *server_options, disk_mib=None, squashes_root=False):
+    def __init__(self, *server_options, disk_mib=None, squashes_root=False, shared_mappings=False):
+        self.mount_options = ["-o", "shared_mappings"] if shared_mappings else []
         self.directory = tempfile.mkdtemp(prefix="rangefs-mount-")
         os.chmod(self.directory, 0o755)
         self.data_directory = os.path.join(self.directory, "data")
@@ -180,6 +182,7 @@ class Deployment:
                 f"127.0.0.1:{port}",
                 path,
                 *(["-o", options] if options else []),
+                *self.mount_options,
             ],
             name,
         )

@@ -17,7 +17,7 @@ PART_SIZE = 256 if HAS_BUFFERS else 1 << 20
 
 
 def append_records():
-    with Deployment() as deployment:
+    with Deployment(shared_mappings=True) as deployment:
         prefix = ("unshare", "--pid", "--fork", "--kill-child")
         first = deployment.start_mount("first", prefix=prefix)
         second, third = deployment.start_mount("second"), deployment.start_mount("third")

@@ -18,7 +18,7 @@ address = libc.mmap(None, 4096, protection, mmap.MAP_SHARED, ledger, ctypes.c_lo
 
 
 def unlock_after_munmap():
-    with Deployment(disk_mib=200) as deployment:
+    with Deployment(disk_mib=200, shared_mappings=True) as deployment:
         first, second = deployment.start_mount("first"), deployment.start_mount("second")
         write_file(first / "ledger", b"old")
         holder = Worker(deployment)

@@ -22,7 +22,7 @@ from harness import (
 
 
 def read_after_revocation():
-    with Deployment("--lease-seconds", "3") as deployment:
+    with Deployment("--lease-seconds", "3", shared_mappings=True) as deployment:
         first, second = deployment.start_mount("first"), deployment.start_mount("second")
         write_file(first / "ledger", b"initial")
         revoked, holder = Worker(deployment), Worker(deployment)

@@ -24,7 +24,7 @@ USES_LINK = "--link" in sys.argv
 
 
 def update_appended_record():
-    with Deployment() as deployment:
+    with Deployment(shared_mappings=True) as deployment:
         library = deployment.compile_program("withhold_fuse_reply.cpp", "-shared", "-fPIC")
         prefix = (
             "env",

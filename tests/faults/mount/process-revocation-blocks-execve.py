@@ -16,7 +16,7 @@ QUEUE_COUNT = 3  # Of PageInvalidator::get_queue_id.
 
 
 def execute_during_revocation():
-    with Deployment() as deployment:
+    with Deployment(shared_mappings=True) as deployment:
         mount = deployment.start_mount("first")
         for name in ("revoked", "locked", "mapped"):
             write_file(mount / name, bytes(4096))

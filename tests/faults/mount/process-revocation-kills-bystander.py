@@ -8,7 +8,7 @@ from harness import IS_CONTROL, Deployment, Worker, run_scenario, write_file
 
 
 def read_mapping_after_revocation():
-    with Deployment() as deployment:
+    with Deployment(shared_mappings=True) as deployment:
         mount = deployment.start_mount("first")
         write_file(mount / "ledger", b"old".ljust(4096))
         holder, bystander = Worker(deployment), Worker(deployment)

@@ -8,7 +8,7 @@ from harness import IS_CONTROL, Deployment, Worker, read_file, run_scenario, wri
 
 
 def read_own_store():
-    with Deployment(disk_mib=200) as deployment:
+    with Deployment(disk_mib=200, shared_mappings=True) as deployment:
         first, second = deployment.start_mount("first"), deployment.start_mount("second")
         write_file(first / "ledger", b"old")
         holder = Worker(deployment)

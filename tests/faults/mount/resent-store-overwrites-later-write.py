@@ -15,7 +15,7 @@ UNLOCK = "set_lock(guard, fcntl.F_UNLCK)"
 
 
 def overwrite_refused_store():
-    with Deployment(disk_mib=200) as deployment:
+    with Deployment(disk_mib=200, shared_mappings=True) as deployment:
         port, proxy = deployment.start_proxy()
         first, second = deployment.start_mount("first", port), deployment.start_mount("second")
         write_file(first / "ledger", b"initial")

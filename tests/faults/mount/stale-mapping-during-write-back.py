@@ -17,7 +17,7 @@ RECORD_OFFSET = 4096
 
 
 def read_during_write_back():
-    with Deployment() as deployment:
+    with Deployment(shared_mappings=True) as deployment:
         library = deployment.compile_program("delay_invalidation.cpp", "-shared", "-fPIC")
         proxy = ReplyProxy(deployment.port)
         prefix = ("env", f"LD_PRELOAD={library}")

@@ -16,7 +16,8 @@ IS_BLOCKED = "--blocked" in sys.argv
 
 
 def read_after_unlock():
-    with Deployment(*(("--lease-seconds", "10") if IS_BLOCKED else ())) as deployment:
+    server_options = ("--lease-seconds", "10") if IS_BLOCKED else ()
+    with Deployment(*server_options, shared_mappings=True) as deployment:
         first, second = deployment.start_mount("first"), deployment.start_mount("second")
         write_file(first / "ledger", b"old".ljust(4096))
         write_file(first / "guard", b"")

@@ -18,7 +18,7 @@ RECORDS = [b"record %d" % index * (RECORD_SIZE // 8) for index in range(4)]
 
 
 def load_record():
-    with Deployment() as deployment:
+    with Deployment(shared_mappings=True) as deployment:
         proxy = ReplyProxy(deployment.port)
         first, second = (deployment.start_mount(name, proxy.port) for name in ("first", "second"))
         source_mount, other_mount = first, second

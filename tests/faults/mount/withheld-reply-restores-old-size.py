@@ -50,7 +50,7 @@ def update_appended_record(first, second, proxy, changer, clerk, order):
 
 
 def update_appended_records():
-    with Deployment() as deployment:
+    with Deployment(shared_mappings=True) as deployment:
         proxy = ReplyProxy(deployment.port)
         first = deployment.start_mount("first", proxy.port)
         second, changer = deployment.start_mount("second"), Worker(deployment)

@@ -23,7 +23,7 @@ def measure_append(descriptor):
 
 
 def append_during_write_back():
-    with Deployment(disk_mib=200) as deployment:
+    with Deployment(disk_mib=200, shared_mappings=True) as deployment:
         proxy = ReplyProxy(deployment.port)
         first = deployment.start_mount("first", proxy.port, "nodelegations")
         second = deployment.start_mount("second", options="nodelegations")

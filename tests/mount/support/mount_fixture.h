@@ -66,6 +66,9 @@ class MountFixture : public ::testing::Test {
   MountProcess& start_mount(const std::string& address, const std::string& options = "rw",
                             PidNamespace pid_namespace = PidNamespace::kShared);
   MountProcess& start_mount() { return start_mount(server_->get_address()); }
+  MountProcess& start_mapping_mount() {
+    return start_mount(server_->get_address(), "shared_mappings");
+  }
   Agent& start_agent() { return *agents_.emplace_back(std::make_unique<Agent>()); }
   Agent& fork_agent(Agent& parent) { return *agents_.emplace_back(parent.fork_process()); }
   /// Opens `path` in `agent`, or in a new one. Throws on failure.
@@ -92,10 +95,11 @@ class TwoMountFixture : public MountFixture {
   void SetUp() override {
     MountFixture::SetUp();
     if (IsSkipped()) return;
-    first_ = start_mount().get_mountpoint();
-    second_ = start_mount().get_mountpoint();
+    first_ = start_mount(server_->get_address(), mount_options_).get_mountpoint();
+    second_ = start_mount(server_->get_address(), mount_options_).get_mountpoint();
   }
 
+  std::string mount_options_ = "rw";
   std::filesystem::path first_;
   std::filesystem::path second_;
 };
