@@ -1,10 +1,12 @@
 #include "admin/access_audit.h"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "admin/report_json.h"
 #include "admin/text_format.h"
 #include "state/model/connection.h"
+#include "version/compatibility.h"
 
 namespace rangefs {
 namespace {
@@ -75,6 +77,20 @@ void AccessAudit::record_refused_reclaim(const RefusedReclaim& refusal) {
                           {{"status", is_identical ? refusal.status : "various"}, {"count", count}},
                           scope == Scope::kAnySource ? ClientName{} : refusal.client),
                       std::vector<FileId>(is_identical ? 1 : 0, refusal.file_id));
+  });
+}
+
+void AccessAudit::record_outdated_client(const ClientName& client) {
+  const std::string source = fmt::format("extensions of {}", get_peer_host(client.address));
+  count_refusal(source, "", [this, client](Scope /*scope*/, uint64_t count) {
+    const std::string reason = fmt::format(
+        "its rangefs library is older than {0}, so it gets standard NFS only; upgrade the client "
+        "to "
+        "{0} or later",
+        kMinClientVersion);
+    spdlog::warn("refused the private extensions of the client at {}: {}", client.address, reason);
+    log_.append_event("outdated_client",
+                      append_client_columns({{"reason", reason}, {"count", count}}, client));
   });
 }
 

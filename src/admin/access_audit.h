@@ -20,6 +20,8 @@ class AccessAudit {
 
   void record_refusal(AccessRefusal refusal);
   void record_refused_reclaim(const RefusedReclaim& refusal);
+  /// Also warns in the server's log, with the upgrade step.
+  void record_outdated_client(const ClientName& client);
   void record_file_change(FileChange change);
   /// Writes the counts of repetitions and starts a new interval.
   void finish_interval();

@@ -89,6 +89,10 @@ class AdminService::Implementation : public ServerObserver {
     access_audit.record_file_change(std::move(change));
   }
 
+  void record_outdated_client(const ClientName& client) override {
+    access_audit.record_outdated_client(client);
+  }
+
   void record_grace_end(Duration duration) override {
     audit_log.append_event("grace_end", {{"duration_seconds", to_seconds(duration)}});
   }

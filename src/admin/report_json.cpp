@@ -60,9 +60,7 @@ AdminJson describe_client(const ClientReport& client) {
   return append_client_columns(
       {{"state", get_state_name(client)},
        {"silent_seconds", to_seconds(client.silence)},
-       {"software", client.implementation == nfs::kImplementationName
-                        ? "rangefs before 0.3.0"
-                        : make_printable(client.implementation)},
+       {"software", make_printable(client.implementation)},
        {"files", client.file_count},
        {"locks", client.lock_count},
        {"delegations", client.delegation_count},

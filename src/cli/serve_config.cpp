@@ -323,7 +323,6 @@ class ConfigLoader {
     options.limits.max_stateids_per_client = settings_.max_stateids_per_client;
     options.limits.max_locks_per_client = settings_.max_locks_per_client;
     options.directory_cache_lease = milliseconds{500};
-    options.directory_lease = milliseconds{50};
     options.park_timeout = milliseconds{settings_.park_timeout_ms};
     options.min_delegation_holdoff = milliseconds{settings_.min_delegation_holdoff_ms};
     options.max_delegation_holdoff = milliseconds{settings_.max_delegation_holdoff_ms};

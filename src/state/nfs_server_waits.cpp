@@ -206,7 +206,7 @@ bool NfsServer::is_revocation_unconfirmed(uint64_t client_id, uint32_t process_i
 
 bool NfsServer::revoke_process(uint64_t client_id, uint32_t process_id) {
   const auto client = find_client(*state_, client_id);
-  if (!client || (client->features & nfs::kFeatureProcessRevocation) == 0) return false;
+  if (!client || !client->has_feature(nfs::kFeatureProcessRevocation)) return false;
   {
     const std::scoped_lock lock{client->mutex};
     client->unconfirmed_revocations.insert(process_id);

@@ -9,12 +9,6 @@
 
 namespace rangefs::nfs {
 
-/// For clients of version 0.2.0. Asks that no other client change the entries or attributes of the
-/// current directory for a short time. The result is a uint32_t: that time in microseconds, or 0.
-struct LeaseDirectoryArgs {
-  static constexpr Op kOp = Op::kLeaseDirectory;
-};
-
 /// One of the two things that a client can cache about a directory.
 struct DirectoryPart {
   uint64_t directory_id = 0;

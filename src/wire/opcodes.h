@@ -89,7 +89,6 @@ enum class Op : uint32_t {
   kReportWaits = 0x52460025,
   kSetDeadline = 0x52460026,
   kFenceDead = 0x52460027,
-  kLeaseDirectory = 0x52460030,
   kSetNameFlags = 0x52460031,
   kCacheDirectory = 0x52460032,
   kExpectDirectory = 0x52460033,

@@ -8,8 +8,7 @@
 namespace rangefs::nfs {
 
 /// Addresses can pass to another group. So a list of servers, in `server_lists` or `locations`, may
-/// be followed by one that has only this prefix and the group's store ID. Clients up to 0.3.0 skip
-/// it.
+/// be followed by one that has only this prefix and the group's store ID.
 inline constexpr std::string_view kStoreIdPrefix = "store-id:";
 
 inline FsLocation encode_store_id(const std::string& store_id) {

@@ -71,7 +71,7 @@ using Operations = boost::mp11::mp_push_back<
     Operation<ReleaseDeadArgs>, Operation<FenceDeadArgs>, Operation<CancelCallArgs>,
     Operation<SetCallAgeArgs>, Operation<BeginResendArgs>,
     Operation<ListBlockersArgs, std::vector<Blocker>>,
-    Operation<ReportWaitsArgs, std::optional<uint32_t>>, Operation<LeaseDirectoryArgs, uint32_t>,
+    Operation<ReportWaitsArgs, std::optional<uint32_t>>,
     Operation<CacheDirectoryArgs, std::optional<CacheDirectoryResult>>,
     Operation<ListChangedFilesArgs, ListChangedFilesResult>, Operation<WatchDataArgs>,
     Operation<WindowGetArgs, WindowGetResult>, Operation<LeaseRecordArgs, std::string_view>,

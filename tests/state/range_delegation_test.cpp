@@ -14,7 +14,7 @@ constexpr ByteRange kWholeFile{0, UINT64_MAX};
 class RangeDelegationTest : public ProtocolTest {
  protected:
   RangeDelegationTest() {
-    desktop_.call_server(ExtensionsArgs{kAllFeatures & ~kFeatureHandOver & ~kFeatureChangeReports});
+    desktop_.call_server(ExtensionsArgs{kExtensionsVersion1});
     held_ = desktop_.open_file("ledger", kShareBoth | kWantNoDelegation);
     visited_ = clerk_.open_file("ledger");
     const WriteArgs write{.stateid = held_.stateid, .offset = 8 * kRecordSize, .data = "end"};
@@ -244,20 +244,22 @@ TEST_F(RangeDelegationTest, ALateHolderLosesItsRangesForAWhile) {
 }
 
 TEST_F(RangeDelegationTest, UpgradesOfManyFilesAreSpreadOverTime) {
-  constexpr size_t kFileCount = 100;
-  for (size_t index = 0; index < kFileCount; ++index) {
-    const OpenFile file = desktop_.open_file(std::to_string(index), kShareBoth | kWantNoDelegation);
-    desktop_.call_server(PutFhArgs{file.filehandle}, RangeGetArgs{.open_stateid = file.stateid,
-                                                                  .sequence = ++sequence_,
-                                                                  .is_exclusive = true,
-                                                                  .wants_file = true});
+  constexpr int64_t kClientCount = 10;
+  for (int64_t index = 0; index < kClientCount; ++index) {
+    TestClient& client = add_client(std::to_string(index));
+    client.call_server(ExtensionsArgs{kExtensionsVersion1});
+    const OpenFile file = client.open_file(std::to_string(index), kShareBoth | kWantNoDelegation);
+    client.call_server(
+        PutFhArgs{file.filehandle},
+        RangeGetArgs{
+            .open_stateid = file.stateid, .sequence = 1, .is_exclusive = true, .wants_file = true});
   }
-  for (int tick = 0; tick < 200 && server->get_statistics().range_recalls == 0; ++tick)
-    advance_time(10ms);
-  EXPECT_GT(server->get_statistics().range_recalls, 0);
-  EXPECT_LT(server->get_statistics().range_recalls, kFileCount);
+  const auto get_callback_count = [&] { return server->get_statistics().callbacks_sent; };
+  for (int tick = 0; tick < 200 && get_callback_count() == 0; ++tick) advance_time(10ms);
+  EXPECT_GT(get_callback_count(), 0);
+  EXPECT_LT(get_callback_count(), kClientCount);
   for (int tick = 0; tick < 200; ++tick) advance_time(10ms);
-  EXPECT_EQ(server->get_statistics().range_recalls, kFileCount);
+  EXPECT_EQ(get_callback_count(), kClientCount);
 }
 
 TEST_F(RangeDelegationTest, ReadsAndWritesPastTheEndRecallNothing) {
@@ -321,12 +323,6 @@ class UncontestedRecallTest : public RangeDelegationTest {
 
   OpenFile private_ = desktop_.open_file("private", kShareBoth | kWantNoDelegation);
 };
-
-TEST_F(UncontestedRecallTest, AnOfferOfTheWholeFileRevokesNothing) {
-  request_ranges(true);
-  clerk_.call_server(PutFhArgs{visited_.filehandle}, CloseArgs{.stateid = visited_.stateid});
-  expect_lock_survives_silence();
-}
 
 TEST_F(UncontestedRecallTest, TheRecallAfterALateReturnRevokesNothing) {
   request_ranges();

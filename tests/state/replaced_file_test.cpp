@@ -10,7 +10,7 @@ using ReplacedFileTest = ProtocolTest;
 TEST_F(ReplacedFileTest, HandleOutlastsARenameBrieflyAndOnlyForClientsThatAsk) {
   TestClient& writer = add_client("writer");
   TestClient& mount = add_client("mount");
-  ASSERT_EQ(mount.call_server(ExtensionsArgs{kFeatureReplacedFiles}).status, Status::kOk);
+  ASSERT_EQ(mount.call_server(ExtensionsArgs{kExtensionsVersion1}).status, Status::kOk);
   for (const char* name : {"current", "next"}) {
     const OpenFile file = writer.open_file(name, kShareBoth | kWantNoDelegation);
     writer.call_server(PutFhArgs{file.filehandle}, CloseArgs{.stateid = file.stateid});

@@ -54,7 +54,7 @@ TEST_F(RestartSafetyTest, ReadRecallsNothingFromAHolderThatHasResent) {
 
   restart_server();
   holder.establish_session();
-  ASSERT_EQ(holder.call_server(ExtensionsArgs{kFeatureResends}).status, Status::kOk);
+  ASSERT_EQ(holder.call_server(ExtensionsArgs{kExtensionsVersion1}).status, Status::kOk);
   holder.get_opened_file(holder.send_reclaim(file));
   holder.complete_reclaims();
   TestClient& reader = add_client("reader");

@@ -36,7 +36,7 @@ TEST_F(LastingRevocationTest, RestartRevokesOnlyAMountThatHasNotConfirmedAProces
   for (const bool is_confirmed : {false, true}) {
     const std::string name = is_confirmed ? "responsive" : "stopped";
     TestClient& mount = add_client(name);
-    mount.call_server(ExtensionsArgs{kFeatureProcessRevocation});
+    mount.call_server(ExtensionsArgs{kExtensionsVersion1 | kFeatureProcessRevocation});
     const OpenFile held = mount.open_file(name);
     ASSERT_TRUE(server->revoke_process(mount.client_id, 7));
     const ReceivedCallback callback = mount.take_callbacks().at(0);

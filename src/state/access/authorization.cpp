@@ -196,7 +196,6 @@ AccessLevel get_required_level(Op op) {
     case Op::kVerify:
     case Op::kNVerify:
     case Op::kReadDir:
-    case Op::kLeaseDirectory:
     case Op::kCacheDirectory:
       return kTraverse;
     case Op::kReadLink:

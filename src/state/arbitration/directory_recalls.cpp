@@ -47,18 +47,17 @@ Status wait_for_directory_leases(Compound& compound, std::initializer_list<FileI
                                  std::initializer_list<FileId> relocated_ids) {
   ServerState& server = compound.get_server();
   boost::container::small_vector<nfs::DirectoryPart, 6> parts;
-  Duration wait{};
   for (const FileId directory_id : directory_ids) {
     if (directory_id == 0) continue;
     parts.push_back({directory_id});
-    wait = std::max(wait, server.directory_leases.request_change(
-                              directory_id, compound.get_client().serial, compound.context->now));
+    server.directory_holdoffs.record_change(directory_id, compound.get_client().serial,
+                                            compound.context->now);
   }
   if (parts.empty()) return Status::kOk;
   for (const FileId directory_id : relocated_ids) {
     if (directory_id != 0) parts.push_back({.directory_id = directory_id, .is_location = true});
   }
-  wait = std::max(wait, recall_parts(compound, {parts.data(), parts.size()}));
+  const Duration wait = recall_parts(compound, {parts.data(), parts.size()});
   if (wait == Duration{}) return Status::kOk;
   if (!try_park(compound)) return Status::kDelay;
   std::erase_if(server.directory_waiters, [](const auto& waiter) { return waiter.expired(); });

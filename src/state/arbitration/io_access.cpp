@@ -19,7 +19,7 @@ bool is_under_own_lock(const FileState& file, const Holder& holder, LockRange ra
 /// ranges, which no other client can have cached or locked.
 bool admit_resend(Compound& compound) {
   Client& client = compound.get_client();
-  if (client.is_reclaim_complete || (client.features & nfs::kFeatureCallRecords) == 0) return false;
+  if (!client.is_resending_writes()) return false;
   const std::scoped_lock lock{client.mutex};
   record_reclaim_progress(compound.get_server(), client);
   return true;

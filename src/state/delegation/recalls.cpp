@@ -50,8 +50,7 @@ bool is_call_executing(Client& client, const GrantingCall& granting_call) {
 }
 
 bool hands_over_in_reply(const Delegation& delegation) {
-  return delegation.kind == DelegationKind::kWrite &&
-         (delegation.client->features & nfs::kFeatureHandOver) != 0;
+  return delegation.kind == DelegationKind::kWrite && delegation.client->has_extensions();
 }
 
 bool may_keep_ranges(const ServerState& server, const FileState& file,
@@ -92,7 +91,7 @@ void send_recall(ServerState& server, FileState& file, const Delegation& delegat
   if (delegation.kind == DelegationKind::kRanges || is_added_range) {
     set_arguments(nfs::CallbackRecallRangeArgs{
         filehandle, file.take_foreign_access_count(*delegation.holder, delegation.extent_kind),
-        recall.is_file_available, std::move(ranges)});
+        false, std::move(ranges)});
   } else if (hands_over_in_reply(delegation)) {
     const auto metadata = server.store.get_metadata(file.id);
     set_arguments(nfs::CallbackHandOverArgs{filehandle, stateid, metadata ? metadata->change : 0,
@@ -170,7 +169,7 @@ void count_new_recall(ServerState& server, FileState& file, const Delegation& de
 }
 
 void add_recalled_range(EventContext& context, FileState& file, const Delegation& delegation,
-                        LockRange range, bool is_file_available) {
+                        LockRange range) {
   ServerState& server = context.server;
   if (!delegation.recall) {
     count_new_recall(server, file, delegation);
@@ -187,7 +186,6 @@ void add_recalled_range(EventContext& context, FileState& file, const Delegation
     server.statistics.add(&ServerStatistics::range_recalls);
   }
   recall.ranges.push_back({range, server.get_lease_time(), context.now});
-  recall.is_file_available = is_file_available;
   send_new_recall(server, file, delegation, recall.ranges.size() > 1);
 }
 
@@ -264,7 +262,7 @@ void begin_recall(EventContext& context, FileState& file, const Delegation& dele
                   LockRange range) {
   constexpr uint64_t kMask = kRecallAlignment - 1;
   if (!may_keep_ranges(context.server, file, delegation)) range = {};
-  add_recalled_range(context, file, delegation, {range.first & ~kMask, range.last | kMask}, false);
+  add_recalled_range(context, file, delegation, {range.first & ~kMask, range.last | kMask});
 }
 
 LeaseTime get_call_deadline(const ServerState& server, const Recall& recall, LockRange range,
@@ -282,10 +280,6 @@ void recall_for_administrator(EventContext& context, FileState& file) {
     begin_recall(context, file, *delegation);
     edit_delegation(file, *delegation).recall->is_administrative = true;
   }
-}
-
-void recall_ranges_for_file(EventContext& context, FileState& file, const Delegation& delegation) {
-  add_recalled_range(context, file, delegation, {}, true);
 }
 
 void check_recall(EventContext& context, FileState& file, const Delegation& delegation) {

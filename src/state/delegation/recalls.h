@@ -24,9 +24,6 @@ LeaseTime get_call_deadline(const ServerState& server, const Recall& recall, Loc
 /// Recalls every delegation of the file. These recalls revoke a holder whose lease has expired.
 void recall_for_administrator(EventContext& context, FileState& file);
 
-/// Recalls all of a range delegation, and tells its holder to ask for the file.
-void recall_ranges_for_file(EventContext& context, FileState& file, const Delegation& delegation);
-
 /// Resends the recall, marks it overdue, or wakes the requests that may now revoke its holder, as
 /// time requires. Precondition: a recall has begun.
 void check_recall(EventContext& context, FileState& file, const Delegation& delegation);

@@ -13,17 +13,16 @@ namespace rangefs {
 namespace {
 
 /// When the close ends, all its files lose their second user at once. Their holders keep locking
-/// locally meanwhile, so the upgrades beyond these rates are spread over kMaxUpgradeDelayTicks.
+/// locally meanwhile, so the upgrades beyond this rate are spread over kMaxUpgradeDelayTicks.
 constexpr size_t kMaxOfferCallbacksPerTick = 4;
-constexpr size_t kMaxUpgradeRecallsPerTick = 80;
 constexpr uint64_t kMaxUpgradeDelayTicks = 199;
 constexpr size_t kMaxOffersPerCallback = 16;
 /// An offer that has not led to an upgrade is repeated after this time.
 constexpr Duration kOfferInterval = std::chrono::seconds{1};
 
 /// Counts a callback. Returns 0 unless the rate is exceeded. `key` spreads the delays.
-Duration get_upgrade_delay(ServerState& server, uint64_t key, size_t max_count_per_tick) {
-  if (++server.upgrade_count <= max_count_per_tick) return {};
+Duration get_upgrade_delay(ServerState& server, uint64_t key) {
+  if (++server.upgrade_count <= kMaxOfferCallbacksPerTick) return {};
   return static_cast<int>(1 + key % kMaxUpgradeDelayTicks) * kTickInterval;
 }
 
@@ -58,8 +57,7 @@ void add_offer(ServerState& server, const FileState& file, Delegation& delegatio
     callback->op = nfs::CallbackOp::kOfferFile;
     callback->handle_reply = handle_offer_reply;
     server.timers.add_timer(
-        server.get_lease_time() +
-            get_upgrade_delay(server, client.serial, kMaxOfferCallbacksPerTick),
+        server.get_lease_time() + get_upgrade_delay(server, client.serial),
         delegation.holder->client,
         [callback](EventContext& context, const std::shared_ptr<Client>& receiver) {
           send_offers(context, receiver, callback);
@@ -87,12 +85,7 @@ void check_range_upgrade(EventContext& context, FileState& file) {
        delegation.next_offer_time});
   if (server.get_lease_time() < start_time) return schedule_file_check(server, file, start_time);
   if (is_contended(server, file, *delegation.client)) return;
-  if ((delegation.client->features & nfs::kFeatureHandOver) != 0) {
-    return add_offer(server, file, edit_delegation(file, delegation));
-  }
-  const Duration delay = get_upgrade_delay(server, file.id, kMaxUpgradeRecallsPerTick);
-  if (delay > Duration{}) return schedule_file_check(server, file, server.get_lease_time() + delay);
-  recall_ranges_for_file(context, file, delegation);
+  add_offer(server, file, edit_delegation(file, delegation));
 }
 
 std::optional<nfs::Stateid> find_earlier_upgrade(Compound& compound, const FileState& file,

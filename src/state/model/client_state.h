@@ -162,7 +162,7 @@ struct Client {
   /// This project's library, which also stops granting locks at its lease deadline.
   bool is_write_through = false;
   bool is_linux = false;                    ///< The kernel's NFS client.
-  std::atomic<nfs::Features> features = 0;  ///< The private extensions that the client knows.
+  std::atomic<nfs::Features> features = 0;  ///< From EXTENSIONS. 0 if that was refused.
 
   // Guarded by `ServerState::registry_mutex`.
   bool is_confirmed = false;
@@ -220,6 +220,13 @@ struct Client {
   std::atomic<int64_t> delegation_count = 0;
   std::atomic<int64_t> overdue_recall_count = 0;
   std::atomic<LeaseTime> range_holdoff_end{};  ///< Until then it gets no range delegations.
+
+  [[nodiscard]] bool has_extensions() const { return nfs::has_extensions(features); }
+  [[nodiscard]] bool has_feature(nfs::Features option) const { return (features & option) != 0; }
+  /// Before its RECLAIM_COMPLETE, such a client writes only to restore its unstable writes.
+  [[nodiscard]] bool is_resending_writes() const {
+    return !is_reclaim_complete && has_extensions();
+  }
 
   /// The verifier, if nothing else tells this client from one that claims its owner and user. The
   /// library's owner is a secret, and it changes its verifier after each idle period.

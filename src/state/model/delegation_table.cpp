@@ -2,16 +2,14 @@
 
 #include "base/check.h"
 #include "state/model/client_state.h"
-#include "wire/extensions.h"
 
 namespace rangefs {
 namespace {
 
-/// A client with kFeatureResends restores its unstable writes before RECLAIM_COMPLETE.
+/// A client with the extensions restores its unstable writes before RECLAIM_COMPLETE.
 bool may_resend_writes(const Delegation& delegation) {
   const Client& client = *delegation.client;
-  return delegation.is_reclaimed &&
-         !(client.is_reclaim_complete && (client.features & nfs::kFeatureResends) != 0);
+  return delegation.is_reclaimed && !(client.is_reclaim_complete && client.has_extensions());
 }
 
 OwnerId get_extent_owner(const Client& client) { return OwnerId{client.serial}; }

@@ -45,7 +45,6 @@ struct Recall {
   Duration retry_interval{};
   std::weak_ptr<Callback> callback;  ///< The latest. Alive while queued or unanswered.
   LeaseTime last_expired_time{};     ///< When the holder's lease was last found expired.
-  bool is_file_available = false;  ///< Ranges are recalled so that the whole file can be delegated.
   bool is_overdue = false;
   bool is_administrative = false;
   bool began_before_handoff = false;

@@ -144,7 +144,7 @@ void continue_retried_wait(Compound& compound, FileState& file, FileUse use, Loc
   compound.arrival_time = wait->start_time;
   compound.wait_kind = wait->kind;
   // A client that reports the age tells a retry from a new call for the same range.
-  if ((wait->client->features & nfs::kFeatureCallAge) == 0) {
+  if (!wait->client->has_extensions()) {
     compound.call_start_time = wait->call_start_time;
   }
   file.waits.erase(wait);

@@ -227,6 +227,8 @@ class ServerObserver {
   virtual void record_overdue_recall(const DelegationReport& /*delegation*/) {}
   virtual void record_refusal(AccessRefusal&& /*refusal*/) {}
   virtual void record_file_change(FileChange&& /*change*/) {}
+  /// The client has asked for the private extensions of a release before kMinClientVersion.
+  virtual void record_outdated_client(const ClientName& /*client*/) {}
   virtual void record_grace_end(Duration /*duration*/) {}
 };
 

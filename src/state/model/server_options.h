@@ -61,7 +61,6 @@ struct NfsServerOptions {
   /// How long a client may use its cached directories; 0 for not at all. The same in every
   /// instance.
   Duration directory_cache_lease{};
-  Duration directory_lease{};  ///< The same for a client of version 0.2.0, which takes no recall.
   /// Required, thread-safe. The source of client IDs, session IDs and the write verifier.
   std::function<void(std::span<uint8_t>)> fill_random;
   /// Thread-safe. If set and false when a reply is ready, the connection is closed instead.

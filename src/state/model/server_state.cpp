@@ -15,7 +15,6 @@ ServerState::ServerState(Store& store, NfsServerOptions options, EventHandlers h
       lifetime(std::make_shared<ServerLifetime>()),
       last_tick_time(now),
       files(store),
-      directory_leases(this->options.directory_lease, now),
       directory_caches(this->options.directory_cache_lease,
                        std::bit_cast<uint64_t>(write_verifier)) {
   lifetime->server = this;

@@ -10,7 +10,7 @@
 #include "locks/wait_graph.h"
 #include "state/authorization/authorizer.h"
 #include "state/model/directory_cache_table.h"
-#include "state/model/directory_lease_table.h"
+#include "state/model/directory_holdoff_table.h"
 #include "state/model/file_table.h"
 #include "state/model/linux_records.h"
 #include "state/model/server_options.h"
@@ -102,7 +102,7 @@ struct ServerState {
   /// Keeps a name bound to one file from its lookup to its removal or creation.
   std::mutex namespace_mutex;
   // Guarded by `namespace_mutex`.
-  DirectoryLeaseTable directory_leases;
+  DirectoryHoldoffTable directory_holdoffs;
   DirectoryCacheTable directory_caches;
   std::vector<std::weak_ptr<Compound>> directory_waiters;  ///< For the answer to a recall.
 

@@ -137,12 +137,9 @@ Status RenameMutation::wait_for_other_conflicts() {
   RANGEFS_RETURN_IF_ERROR(check_share_reservations());
   const FileId moved_id = get_directory_id(file_);
   const FileId replaced_id = replaced_file_ != nullptr ? get_directory_id(*replaced_file_) : 0;
-  RANGEFS_RETURN_IF_ERROR(wait_for_directory_leases(
+  return wait_for_directory_leases(
       compound_, {source_.directory.file_id, target_.directory.file_id, moved_id, replaced_id},
-      {moved_id, replaced_id}));
-  compound_.get_server().directory_leases.copy_lease(
-      source_.directory.file_id, target_.directory.file_id, compound_.get_client().serial);
-  return Status::kOk;
+      {moved_id, replaced_id});
 }
 
 MutationEffects RenameMutation::plan_effects() {

@@ -46,7 +46,7 @@ Status execute_operation(Compound& compound, const nfs::GetAttrArgs& args) {
   if (compound.current.is_referral && !is_referral_request(args.mask)) return Status::kMoved;
   RANGEFS_ASSIGN_OR_RETURN(attributes, query_current_attributes(compound, args.mask));
   RANGEFS_RETURN_IF_ERROR(attributes.rdattr_error);
-  if (compound.current.is_referral && compound.get_client().features != 0) {
+  if (compound.current.is_referral && compound.get_client().has_extensions()) {
     append_store_id(compound.get_server(), attributes.fs_locations);
   }
   compound.reply(attributes);

@@ -7,7 +7,7 @@ namespace rangefs {
 
 Status execute_operation(Compound& compound, const nfs::ListChangedFilesArgs& args) {
   Client& client = compound.get_client();
-  if ((client.features & nfs::kFeatureChangeReports) == 0) return Status::kNotSupp;
+  if (!client.has_feature(nfs::kFeatureChangeReports)) return Status::kNotSupp;
   RANGEFS_ASSIGN_OR_RETURN(result, list_changed_files(*compound.context, client, args));
   compound.reply(result);
   return Status::kOk;
@@ -18,7 +18,7 @@ Status execute_operation(Compound& compound, const nfs::AcknowledgeChangesArgs& 
 }
 
 Status execute_operation(Compound& compound, const nfs::WatchDataArgs& /*args*/) {
-  if ((compound.get_client().features & nfs::kFeatureChangeReports) == 0) return Status::kNotSupp;
+  if (!compound.get_client().has_feature(nfs::kFeatureChangeReports)) return Status::kNotSupp;
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   Holder* holder = file->find_holder(compound.get_client());
   if (holder == nullptr) return Status::kBadStateid;

@@ -1,4 +1,4 @@
-// CACHE_DIRECTORY and LEASE_DIRECTORY.
+// CACHE_DIRECTORY (docs/protocol.md).
 
 #include "state/operations/operations.h"
 
@@ -17,7 +17,7 @@ Status execute_operation(Compound& compound, const nfs::CacheDirectoryArgs& args
     result = table.renew_lease(serial, compound.session->client, args, now);
     // The directory may have been removed or renamed since the compound found it.
     if (const auto directory = server.store.get_metadata(directory_id)) {
-      result->has_contents = !server.directory_leases.is_contended(directory_id, serial, now) &&
+      result->has_contents = !server.directory_holdoffs.is_contended(directory_id, serial, now) &&
                              table.try_grant_part(serial, {directory_id}, now);
       if (server.store.lookup_name(directory->parent_id, args.own_name) == directory_id &&
           table.try_grant_part(serial, {.directory_id = directory_id, .is_location = true}, now)) {
@@ -26,20 +26,6 @@ Status execute_operation(Compound& compound, const nfs::CacheDirectoryArgs& args
     }
   }
   compound.reply(result);
-  return Status::kOk;
-}
-
-Status execute_operation(Compound& compound, const nfs::LeaseDirectoryArgs& /*args*/) {
-  ServerState& server = compound.get_server();
-  Duration duration{};
-  if (compound.current.type == FileType::kDirectory) {
-    // The event's time can precede the sending of its request, from which the client counts.
-    const TimePoint now = server.options.read_clock();
-    const std::scoped_lock lock{server.namespace_mutex};
-    duration = server.directory_leases.grant_lease(compound.current.file_id,
-                                                   compound.get_client().serial, now);
-  }
-  compound.reply(static_cast<uint32_t>(duration / std::chrono::microseconds{1}));
   return Status::kOk;
 }
 

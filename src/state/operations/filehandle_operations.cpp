@@ -44,7 +44,7 @@ Status execute_operation(Compound& compound, const nfs::PutFhArgs& args) {
     }
     // Other clients open by a cached filehandle, and need this error to find the new file.
     if (state->is_orphan && state->holders.empty() && state->grace_count == 0 && !state->coverage &&
-        (compound.get_client().features & nfs::kFeatureReplacedFiles) == 0) {
+        !compound.get_client().has_extensions()) {
       return Status::kStale;
     }
   }

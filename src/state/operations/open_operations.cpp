@@ -145,7 +145,7 @@ Status admit_claim(Compound& compound, FileState& file, const FileMetadata& meta
   if (args.share_deny != 0 && file.coverage) return Status::kGrace;
   // Each lock and write of this open recalls a holder that writes through, and names its range.
   if (use == FileUse::kOpen && args.share_deny == 0 && file.delegations.get_writer() != nullptr &&
-      (client.features & nfs::kFeatureHandOver) != 0) {
+      client.has_extensions()) {
     use = FileUse::kRead;
   }
   if (compound.is_speculative() && (file.grace_count > 0 || file.denying_open_count > 0 ||
@@ -228,7 +228,7 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
                                          args.share_access & nfs::kWantMask);
   } else if (is_reclaim) {
     // The restart has lost the watches, and a mount may not have dropped its pages yet.
-    holder->is_watching |= (client.features & nfs::kFeatureChangeReports) != 0;
+    holder->is_watching |= client.has_feature(nfs::kFeatureChangeReports);
     if (client.is_linux && is_lock_user(compound.get_server(), client))
       begin_resend_window(*holder, holder->opens.at(version.serial));
     result.delegation =

@@ -58,7 +58,6 @@ namespace rangefs {
 #define RANGEFS_OPERATIONS_ON_FILE(X) \
   X(GetFhArgs)                        \
   X(CacheDirectoryArgs)               \
-  X(LeaseDirectoryArgs)               \
   X(SaveFhArgs)                       \
   X(LookupArgs)                       \
   X(LookupPArgs)                      \

@@ -36,7 +36,7 @@ std::string read_leased_record(Compound& compound, FileState& file, LockRange ra
 
 Status execute_operation(Compound& compound, const nfs::WindowGetArgs& args) {
   const Client& client = compound.get_client();
-  if ((client.features & nfs::kFeatureRanges) == 0) return Status::kNotSupp;
+  if (!client.has_extensions()) return Status::kNotSupp;
   if (args.range.last - args.range.first >= nfs::kMaxWindowSize ||
       args.record_size - 1 > args.range.last - args.range.first) {
     return Status::kInval;

@@ -9,7 +9,7 @@
 namespace rangefs {
 
 Status execute_operation(Compound& compound, const nfs::RangeGetArgs& args) {
-  if ((compound.get_client().features & nfs::kFeatureRanges) == 0) return Status::kNotSupp;
+  if (!compound.get_client().has_extensions()) return Status::kNotSupp;
   // The requests that waited for a DELEGRETURN of this compound go first, and their locks are
   // holes.
   compound.context->run_deferred_work();

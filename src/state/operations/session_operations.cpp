@@ -331,6 +331,10 @@ Status execute_operation(Compound& compound, const nfs::ReclaimCompleteArgs& arg
 }
 
 Status execute_operation(Compound& compound, const nfs::ExtensionsArgs& args) {
+  if (!nfs::has_extensions(args.features)) {
+    compound.get_server().observer.record_outdated_client(compound.get_client().name);
+    return Status::kNotSupp;
+  }
   nfs::Features features = args.features & nfs::kAllFeatures;
   if (const std::shared_lock lock{compound.get_server().volume_mutex};
       compound.get_server().remote_volumes.empty()) {

@@ -45,12 +45,11 @@ void run_due_waiters(EventContext& context, Client& client) {
 void report_change(Compound& compound, FileState& file, bool may_resize) {
   ServerState& server = compound.get_server();
   // A resend has waited before. Two mounts that both resend could not answer each other.
-  const bool is_resend = !compound.get_client().is_reclaim_complete &&
-                         (compound.get_client().features & nfs::kFeatureCallRecords) != 0;
+  const bool is_resend = compound.get_client().is_resending_writes();
   for (const auto& [client_serial, holder] : file.holders) {
     if (client_serial == compound.get_client().serial ||
         !(may_resize || holder->is_watching || holder->triggered_serial != 0) ||
-        (holder->client->features & nfs::kFeatureChangeReports) == 0) {
+        !holder->client->has_feature(nfs::kFeatureChangeReports)) {
       continue;
     }
     Client& client = *holder->client;

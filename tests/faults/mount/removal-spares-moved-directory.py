@@ -3,14 +3,13 @@
 
 The move comes after the rename's lookups, while a proxy withholds its request. With --rmdir the
 call is an rmdir, and the other client also creates a new directory. With --control the move comes
-first. With --release the server is 0.3.0 and the move comes first, which tests the negotiation.
+first.
 """
 
 import os
 import sys
 import threading
 
-import harness
 from harness import IS_CONTROL, Deployment, Worker, get_outcome, run_scenario, write_file
 from reply_proxy import ReplyProxy
 
@@ -31,11 +30,7 @@ class ChangeProxy(ReplyProxy):
 
 
 def move_during_removal():
-    program = harness.PROGRAM
-    if "--release" in sys.argv:
-        harness.PROGRAM = os.path.join(os.environ["RANGEFS_0_3_0"], "build/rangefs")
     with Deployment() as deployment:
-        harness.PROGRAM = program
         proxy = ChangeProxy(deployment.port)
         first = deployment.start_mount("first", proxy.port)
         second = deployment.start_mount("second")
@@ -46,15 +41,14 @@ def move_during_removal():
         job = Worker(deployment)
         job.check_code(f"os.chdir({first.path!r})")
         code = "os.rmdir('current')" if IS_RMDIR else "os.rename('next', 'current')"
-        is_racing = not IS_CONTROL and "--release" not in sys.argv
-        if is_racing:
+        if not IS_CONTROL:
             job.send_code(code)
             assert proxy.request_event.wait(60), "the mount sent no change"
         os.rename(second / "current", second / "2026")
         if IS_RMDIR:
             os.mkdir(second / "current")
         proxy.release_event.set()
-        outcome = job.receive_outcome() if is_racing else job.run_code(code)
+        outcome = job.run_code(code) if IS_CONTROL else job.receive_outcome()
         return (
             ("success", ["2026", "next" if IS_RMDIR else "current"], ["ledger"]),
             (outcome, sorted(os.listdir(second.path)), get_outcome(lambda: os.listdir(descriptor))),
