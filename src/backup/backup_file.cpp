@@ -4,6 +4,7 @@
 
 #include "backup/frame_parity.h"
 #include "storage/file_io.h"
+#include "storage/schema/table_registry.h"
 
 namespace rangefs {
 namespace {
@@ -220,6 +221,7 @@ IoResult<> BackupFile::visit_payload_rows(StoreView::RowVisitor visitor) {
         file && file->type == FileType::kRegular) {
       file_sizes_.emplace(file->file_id, file->size);
     }
+    RANGEFS_RETURN_IF_ERROR(check_table_is_known(row.key.table));
     RANGEFS_RETURN_IF_ERROR(visitor(row.key, row.value));
   }
   return {};

@@ -1,7 +1,7 @@
 #include "backup/backup_omissions.h"
 
 #include "state/model/server_options.h"
-#include "storage/restore_mark_row.h"
+#include "storage/migration/legacy_records.h"
 
 namespace rangefs {
 

@@ -9,7 +9,7 @@
 
 #include "admin/server_slot.h"
 #include "net/socket.h"
-#include "storage/restore_record.h"
+#include "storage/schema/tables.h"
 
 namespace rangefs {
 namespace {
@@ -21,7 +21,7 @@ constexpr std::chrono::milliseconds kGracePollInterval{100};
 constexpr size_t kMaxBackupCount = 32;
 
 IoResult<BackupRequest> parse_request(const AdminJson& arguments) {
-  BackupRequest request{.refuses_restore_marks = !arguments.contains("reads_restore_marks")};
+  BackupRequest request;
   if (arguments.contains("snapshot")) request.snapshot_name = arguments["snapshot"];
   if (arguments.contains("base_epoch_start")) {
     request.base_epoch_start = arguments["base_epoch_start"].get<LogPosition>();
@@ -70,16 +70,10 @@ IoResult<> serve_backup(const std::filesystem::path& data_directory,
                        "block; add space, or use a faster destination");
 }
 
-bool is_primary_in_grace(const Store& store) {
-  return std::ranges::any_of(store.get_recovery_records().clients, [](const ClientRecord& record) {
-    return record.identity == kGraceRecordIdentity;
-  });
-}
-
 /// A standby's equivalent of `AdminService::wait_for_resent_writes`.
 IoResult<> wait_for_primary_grace(const StoreSlot::Reference& reference,
                                   const AdminRequest& request) {
-  for (TimePoint report_time; is_primary_in_grace(reference.store);) {
+  for (TimePoint report_time; !reference.store.list_rows<GraceRow>().empty();) {
     const bool is_report_due = BootClock::now() >= report_time;
     if (is_report_due) report_time = BootClock::now() + kProgressInterval;
     if (reference.stop_token.stop_requested() ||

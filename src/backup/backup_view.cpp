@@ -6,7 +6,7 @@
 #include "backup/store_access.h"
 #include "base/unique_fd.h"
 #include "storage/file_io.h"
-#include "storage/restore_mark_row.h"
+#include "storage/migration/legacy_records.h"
 
 namespace rangefs {
 namespace {

@@ -10,7 +10,7 @@
 #include "backup/store_access.h"
 #include "base/time.h"
 #include "replication/membership/replica_disk.h"
-#include "storage/restore_mark_row.h"
+#include "storage/migration/legacy_records.h"
 
 namespace rangefs {
 namespace {
@@ -64,7 +64,7 @@ class BackupWriter {
       : store_(store), view_(view), write_bytes_(write_bytes) {}
 
   IoResult<> write_backup(const BackupRequest& request) {
-    const auto& [snapshot_name, base, lineage, base_epoch_start, refuses_restore_marks] = request;
+    const auto& [snapshot_name, base, lineage, base_epoch_start] = request;
     BackupHeader header{.backup_id = generate_random_id(),
                         .store_id = view_.get_store_id(),
                         .cursor = view_.get_cursor(),
@@ -88,7 +88,7 @@ class BackupWriter {
     const std::string header_copy = std::string(kHeaderCopyGapSize, '\0') + header_frame;
     RANGEFS_RETURN_IF_ERROR(write_frame(encode_frame(
         FrameKind::kRows, encode_value(BackupRow{kHeaderCopyKey, header_copy}), next_seed_++)));
-    RANGEFS_RETURN_IF_ERROR(write_rows(refuses_restore_marks));
+    RANGEFS_RETURN_IF_ERROR(write_rows());
     progress_.total_file_count = files_.size();
     for (const auto& [file_id, size] : files_) {
       RANGEFS_RETURN_IF_ERROR(plan_file(file_id, size));
@@ -128,7 +128,7 @@ class BackupWriter {
   }
 
   /// Lock recovery records are left out: the locks may have other holders by the time of a restore.
-  IoResult<> write_rows(bool refuses_restore_marks) {
+  IoResult<> write_rows() {
     XdrWriter rows;
     uint64_t frame_number = 0;
     const auto flush_rows = [&]() -> IoResult<> {
@@ -140,24 +140,18 @@ class BackupWriter {
       rows.truncate(0);
       return {};
     };
-    RANGEFS_RETURN_IF_ERROR(view_.visit_rows([&](const MetadataKey& key,
-                                                 std::string_view value) -> IoResult<> {
-      if (const auto file_id = decode_restore_mark(key, value);
-          file_id && refuses_restore_marks && view_.get_metadata(*file_id)) {
-        return describe_failure(
-            *file_id, {IoErrorKind::kInvalid,
-                       "it is partly restored; use the backup command of the server's version"});
-      }
-      if (key.table == MetadataTable::kSettings || key.table == MetadataTable::kFiles ||
-          decode_restore_mark(key, value)) {
-        rows(BackupRow{key, value});
-      }
-      if (const auto file = decode_file_row(key, value);
-          file && file->type == FileType::kRegular && file->size > 0) {
-        files_.emplace_back(file->file_id, file->size);
-      }
-      return rows.get_size() < kTargetFrameSize ? IoResult<>{} : flush_rows();
-    }));
+    RANGEFS_RETURN_IF_ERROR(
+        view_.visit_rows([&](const MetadataKey& key, std::string_view value) -> IoResult<> {
+          if (key.table == MetadataTable::kSettings || key.table == MetadataTable::kFiles ||
+              decode_restore_mark(key, value)) {
+            rows(BackupRow{key, value});
+          }
+          if (const auto file = decode_file_row(key, value);
+              file && file->type == FileType::kRegular && file->size > 0) {
+            files_.emplace_back(file->file_id, file->size);
+          }
+          return rows.get_size() < kTargetFrameSize ? IoResult<>{} : flush_rows();
+        }));
     rows(BackupRow{kEpochStartKey, encode_value(find_epoch_start(view_.get_cursor().position))});
     return flush_rows();
   }

@@ -9,7 +9,6 @@ struct BackupRequest {
   std::optional<BackupHeader> base;          ///< Absent: a full backup.
   BackupLineage lineage;
   std::optional<LogPosition> base_epoch_start;  ///< See kEpochStartKey.
-  bool refuses_restore_marks = false;           ///< A command of 0.3.0 would not report them.
 };
 
 using BackupSink =

@@ -14,7 +14,6 @@
 #include "state/model/server_options.h"
 #include "storage/blocks/block_map.h"
 #include "storage/format.h"
-#include "storage/restore_record.h"
 
 namespace rangefs {
 namespace {
@@ -690,7 +689,7 @@ IoResult<> restore_live_tree(const StoreView& source, const LiveRestoreOptions& 
       client::Client::connect({.addresses = {"unix:" + directory.get_path(kAdminNfsSocketName)},
                                .use_delegations = false,
                                .credentials = client::Credentials{},
-                               .name = std::string{kMarkingRestoreClientName},
+                               .name = kRestoreClientName,
                                .on_event = on_event});
   if (!client) return make_io_error(IoErrorKind::kIo, "{}", format_error(client.error()));
   auto result = std::async(std::launch::async, [&] {

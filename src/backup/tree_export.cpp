@@ -10,7 +10,7 @@
 #include "base/unique_fd.h"
 #include "state/model/server_options.h"
 #include "storage/file_io.h"
-#include "storage/restore_record.h"
+#include "storage/schema/tables.h"
 
 namespace rangefs {
 namespace {
@@ -75,10 +75,7 @@ IoResult<> set_attributes(const fs::path& path, const FileMetadata& file) {
 class TreeExporter {
  public:
   TreeExporter(LogStore& store, TransferReport& report) : store_(store), report_(report) {
-    const RecoveryRecords records = store.get_recovery_records();
-    for (const ClientRecord& record : records.clients) {
-      if (const auto file_id = decode_restore_mark(record.identity)) marked_ids_.insert(*file_id);
-    }
+    for (const auto& [key, row] : store.list_rows<RestoreMarkRow>()) marked_ids_.insert(key.id);
   }
 
   /// `path` exists and has mode 0700, so no other user can change the tree until it is complete.

@@ -17,7 +17,7 @@
 #include "replication/membership/replica_disk.h"
 #include "state/model/server_options.h"
 #include "storage/file_io.h"
-#include "storage/restore_record.h"
+#include "storage/schema/tables.h"
 
 namespace rangefs {
 namespace {
@@ -154,11 +154,8 @@ class TreeImporter {
                        {.on_failure = [this](const IoError&) { signal_event(has_store_failed_); }});
     RANGEFS_RETURN_IF_ERROR(store);
     store_ = std::move(*store);
-    // The server keeps flags above the bits of a FileId.
-    constexpr FileId kFileIdMask = (FileId{1} << 48) - 1;
-    for (const ClientRecord& client : store_->get_recovery_records().clients) {
-      if (client.identity == kRestoreRecordIdentity) continue;
-      for (const FileId file_id : client.file_ids) reclaimable_ids_.insert(file_id & kFileIdMask);
+    for (const auto& [key, row] : store_->list_rows<ClientFileRow>()) {
+      reclaimable_ids_.insert(key.child_id);
     }
     return {};
   }

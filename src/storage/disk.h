@@ -106,9 +106,9 @@ class Disk {
   virtual IoResult<> append_checkpoint(std::string_view record) = 0;
   /// Atomically and durably makes `record` the only one.
   virtual IoResult<> replace_checkpoints(std::string_view record) = 0;
-  /// Durable. While `has_marks`, version 0.3.0 refuses the store, because it would discard the
-  /// marks of partly restored files.
-  virtual IoResult<> set_has_restore_marks(bool /*has_marks*/) { return {}; }
+  /// Durably makes earlier releases refuse the store, as each checkpoint does too. Precondition:
+  /// `read_checkpoints` has visited a record, or `replace_checkpoints` has succeeded.
+  virtual IoResult<> raise_format_version() { return {}; }
 
   /// Null unless the disk had files of format version 1 when it was opened.
   virtual LegacyFiles* get_legacy_files() = 0;

@@ -9,6 +9,7 @@
 #include <random>
 
 #include "base/check.h"
+#include "storage/schema/table_registry.h"
 
 namespace rangefs {
 namespace {
@@ -27,8 +28,7 @@ bool Operation::is_valid() const {
   switch (kind) {
     case OperationKind::kPutRow:
     case OperationKind::kEraseRow:
-      return key.table == MetadataTable::kSettings || key.table == MetadataTable::kFiles ||
-             key.table == MetadataTable::kClients || key == make_snapshot_key(key.id);
+      return key.table != MetadataTable::kSnapshots || key.child_id == 0;
     case OperationKind::kWrite:
     case OperationKind::kTruncate:
     case OperationKind::kDeallocate:
@@ -67,6 +67,7 @@ IoResult<> visit_operations(std::string_view operations, OperationVisitor visito
     if (!reader(operation) || !operation.is_valid()) {
       return make_io_error(IoErrorKind::kCorrupt, "a log operation is malformed");
     }
+    RANGEFS_RETURN_IF_ERROR(check_table_is_known(operation.key.table));
     RANGEFS_RETURN_IF_ERROR(visitor(operation));
   }
   return {};

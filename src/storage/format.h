@@ -14,13 +14,6 @@ std::string encode_value(const T& value) {
   return std::string{writer.get_bytes()};
 }
 
-/// Whether `bytes` is exactly one T.
-template <typename T>
-[[nodiscard]] bool decode_value(std::string_view bytes, T& value) {
-  XdrReader reader{bytes};
-  return reader(value) && reader.get_remaining().empty();
-}
-
 [[nodiscard]] uint64_t compute_checksum(std::string_view bytes, uint64_t seed = 0);
 
 /// Reproducible with a seed. Without one, the values come from the kernel's generator.
@@ -36,14 +29,6 @@ inline constexpr uint64_t kSymlinkChildId = 1;
 /// The row of the FileMetadata; with a `child_id`, of the symlink target or of an EntryRow.
 constexpr MetadataKey make_file_key(FileId file_id, uint64_t child_id = 0) {
   return {MetadataTable::kFiles, file_id, child_id};
-}
-/// The row of the client's identity.
-constexpr MetadataKey make_client_key(uint64_t record_id) {
-  return {MetadataTable::kClients, record_id};
-}
-/// An empty row that permits the client to reclaim state on `file_id`.
-constexpr MetadataKey make_client_file_key(uint64_t record_id, FileId file_id) {
-  return {MetadataTable::kClients, record_id, file_id + 1};
 }
 
 struct EntryRow {
@@ -103,7 +88,8 @@ struct Operation {
 
 using OperationVisitor = absl::FunctionRef<IoResult<>(const Operation&)>;
 
-/// Decodes consecutive operations. Fails with kCorrupt, or with the visitor's first error.
+/// Decodes consecutive operations. Fails with kCorrupt, with kInvalid for an unknown table, or with
+/// the visitor's first error.
 IoResult<> visit_operations(std::string_view operations, OperationVisitor visitor);
 
 /// One atomic change. `cursor.history_hash` is the checksum of the rest of its encoding, seeded

@@ -241,13 +241,12 @@ class LogStore : public Store {
   virtual IoResult<LogBatch> read_batch(const LogCursor& cursor) = 0;
   /// On a standby: appends `LogBatch::bytes` and returns the new last position, which the caller
   /// acknowledges from `call_when_durable`. Changes nothing if it fails: with kNotInLog if the
-  /// bytes are damaged or do not follow `get_last_cursor`, or with kWouldBlock while the write
-  /// buffer is full (see `call_when_writable`).
+  /// bytes are damaged or do not follow `get_last_cursor`, with kInvalid if they have an unknown
+  /// table, or with kWouldBlock while the write buffer is full (see `call_when_writable`).
   virtual IoResult<LogPosition> append_batch(std::string_view bytes) = 0;
-  /// With `SnapshotInstaller::get_manifest` of the receiver, the copy has the named snapshots and
-  /// only the blocks that the receiver lacks; blocks that are damaged here fail to read there. With
-  /// an empty `manifest` it has only the current files, and damage fails it. Waits like
-  /// `open_view`.
+  /// Takes the receiver's `SnapshotInstaller::get_manifest`. The copy has the named snapshots and
+  /// only the blocks that the receiver lacks; blocks that are damaged here fail to read there.
+  /// Waits like `open_view`.
   virtual IoResult<std::unique_ptr<SnapshotReader>> create_snapshot(std::string_view manifest) = 0;
 };
 

@@ -14,27 +14,6 @@ struct LogCursor {
   bool operator==(const LogCursor&) const = default;
 };
 
-enum class MetadataTable : uint8_t {
-  kControl = 1,  ///< Only in format version 1.
-  kSettings = 2,
-  kFiles = 3,
-  kClients = 4,
-  kSnapshots = 16,
-};
-
-/// Names a metadata row. A row with `child_id` 0 owns the other rows of its `table` and `id`.
-struct MetadataKey {
-  MetadataTable table = MetadataTable::kControl;
-  uint64_t id = 0;
-  uint64_t child_id = 0;
-
-  auto operator<=>(const MetadataKey&) const = default;
-  /// Whether erasing this key erases `other`.
-  [[nodiscard]] bool covers(const MetadataKey& other) const {
-    return table == other.table && id == other.id && (child_id == 0 || child_id == other.child_id);
-  }
-};
-
 struct NamedSnapshot {
   LogPosition position = 0;  ///< Of the mutation that created it. The same on every replica.
   std::string name;

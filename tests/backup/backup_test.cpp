@@ -34,12 +34,12 @@ TEST_F(BackupTest, ARestoredStoreHasTheSameFilesButNoClientsAndNewChangeAttribut
     const auto store = open_store();
     RandomWorkload workload{3};
     for (int count = 0; count < 2000; ++count) workload.mutate(*store);
-    for (const ClientRecord& client : store->get_recovery_records().clients) {
-      store->erase_client_record(client.record_id);
+    for (const auto& [key, client] : store->list_rows<ClientRow>()) {
+      store->erase_row<ClientRow>(key);
     }
     expected = describe_store(*store);
-    store->put_client_record(1, "client");
-    store->add_client_file(1, 2);
+    store->put_row({1}, ClientRow{.owner = "client"});
+    store->put_row({1, 2}, ClientFileRow{});
   }
   const std::string pipeline = R"("$0" backup - --data-dir "$1" | "$0" restore - --data-dir "$2")";
   const auto result = run_command({"sh", "-c", pipeline, get_program_path(), data_, restored_});

@@ -28,8 +28,8 @@ class IncrementalBackupTest : public TransferTest {
   }
 
   static std::string describe_without_clients(LogStore& store) {
-    for (const ClientRecord& client : store.get_recovery_records().clients) {
-      store.erase_client_record(client.record_id);
+    for (const auto& [key, client] : store.list_rows<ClientRow>()) {
+      store.erase_row<ClientRow>(key);
     }
     return describe_store(store);
   }

@@ -1,4 +1,5 @@
 #include "state/protocol_fixture.h"
+#include "storage/legacy_rows.h"
 
 namespace rangefs::nfs {
 namespace {
@@ -191,15 +192,16 @@ TEST_F(GraceTest, UnlinkedOpenFileSurvivesARestartUntilItIsClosed) {
 TEST_F(GraceTest, LoadsTheRecordsOfTheFirstRelease) {
   TestClient& holder = add_client("holder");
   const OpenFile held = holder.open_file("ledger");
-  const uint64_t record_id = store->get_recovery_records().clients.at(0).record_id;
-  XdrWriter identity;  // Version, owner, uid, peer identity, host and address.
-  identity(uint32_t{1}, std::string{"holder"}, uint32_t{1000}, std::string{}, std::string{"host"},
-           std::string{"address"});
-  store->put_client_record(record_id, identity.get_bytes());
-  store->put_client_record(record_id + 1, identity.get_bytes());  // A client without files.
+  const uint64_t record_id = store->list_rows<ClientRow>().at(0).key.id;
+  const FileId file_id = store->list_rows<ClientFileRow>().at(0).key.child_id;
+  store->erase_row<ClientRow>({record_id});
+  const LegacyClientRecord identity{.owner = "holder", .uid = 1000, .host = "host"};
+  store->put_row({record_id}, identity);
+  store->put_row({record_id, file_id + 1}, LegacyFileEntry{});
+  store->put_row({record_id + 1}, identity);  // A client without files.
   store->run_pending_tasks();
   restart_server();
-  EXPECT_EQ(store->get_recovery_records().clients.size(), 1);
+  EXPECT_EQ(store->list_rows<ClientRow>().size(), 1);
   EXPECT_EQ(server->get_grace_report().missing_clients.at(0).host, "host");
   holder.establish_session();
   EXPECT_EQ(holder.get_reply(holder.send_reclaim(held)).status, Status::kOk);
@@ -303,7 +305,7 @@ TEST_F(ServerWideGraceTest, PerFileGraceIgnoresItsRecordsOfIdleClients) {
   options.has_server_wide_grace = false;
   restart_server();
   EXPECT_FALSE(server->get_grace_report().is_active);
-  EXPECT_TRUE(store->get_recovery_records().clients.empty());
+  EXPECT_TRUE(store->list_rows<ClientRow>().empty());
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // The test clients cache like Linux: they flush whole pages after they have returned a delegation.
 
 #include "state/protocol_fixture.h"
+#include "storage/schema/tables.h"
 
 namespace rangefs::nfs {
 namespace {
@@ -96,12 +97,8 @@ class StalePageGuardTest : public ProtocolTest {
     }
   }
 
-  /// Without the holder's record as a lock user, whose version is 0x50001.
   size_t count_records() {
-    return std::ranges::count_if(
-        store->get_recovery_records().clients, [](const ClientRecord& record) {
-          return XdrReader{record.identity}.read_value<uint32_t>() != 0x50001;
-        });
+    return store->list_rows<ClientRow>().size() + store->list_rows<StalePageRow>().size();
   }
 
   TestClient& holder_ = add_client("Linux NFSv4.1 holder");

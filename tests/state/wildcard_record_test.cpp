@@ -2,23 +2,13 @@
 // entries were durable.
 
 #include "state/protocol_fixture.h"
+#include "storage/schema/tables.h"
 #include "wire/extensions.h"
 
 namespace rangefs::nfs {
 namespace {
 
 using namespace std::chrono_literals;
-
-constexpr uint64_t kUndelegatedMark = uint64_t{1} << 50;
-
-/// As 0.3.0 stored it.
-struct StoredWildcard {
-  uint32_t version = 0x30001;
-  uint64_t client_record_id = 0;
-  uint32_t uid = 2000;
-  uint32_t gid = 2000;
-  std::vector<uint32_t> groups;
-};
 
 /// `desktop_` has the delegations of three files. `clerk_` has a durable wildcard record.
 class WildcardRecordTest : public ProtocolTest {
@@ -30,8 +20,9 @@ class WildcardRecordTest : public ProtocolTest {
     clerk_.call_server(ExtensionsArgs{});
     close_file(clerk_, clerk_.open_file("first"));
     constexpr uint64_t kWildcardRecordId = 1000;
-    store->put_client_record(
-        kWildcardRecordId, encode_xdr(StoredWildcard{.client_record_id = find_record_id("clerk")}));
+    store->put_row(
+        {kWildcardRecordId},
+        WildcardRow{.client_record_id = find_record_id("clerk"), .uid = 2000, .gid = 2000});
     sync_log();
   }
 
@@ -51,8 +42,8 @@ class WildcardRecordTest : public ProtocolTest {
     return client.get_reply(client.send_reclaim(file)).status;
   }
   uint64_t find_record_id(std::string_view owner) {
-    for (const ClientRecord& record : store->get_recovery_records().clients) {
-      if (record.identity.find(owner) != std::string::npos) return record.record_id;
+    for (const auto& [key, client] : store->list_rows<ClientRow>()) {
+      if (client.owner == owner) return key.id;
     }
     ADD_FAILURE() << "no recovery record has owner=" << owner;
     return 0;
@@ -63,7 +54,7 @@ class WildcardRecordTest : public ProtocolTest {
   }
   /// Leaves the records as if a power loss had preceded the sync of the clerk's entry for "ledger".
   void lose_clerk_entry() {
-    store->remove_client_file(find_record_id("clerk"), get_ledger_id());
+    store->erase_row<ClientFileRow>({find_record_id("clerk"), get_ledger_id()});
     sync_log();
     restart_server();
   }
@@ -87,7 +78,7 @@ class WildcardRecordTest : public ProtocolTest {
     desktop_.return_delegation(ledger_);
     ledger_.delegation.reset();
     close_file(clerk_, file);
-    store->add_client_file(find_record_id("desktop"), get_ledger_id() | kUndelegatedMark);
+    store->put_row({get_ledger_id()}, UndelegatedFileRow{});
     sync_log();
   }
   void recover_desktop(std::initializer_list<OpenFile*> files) {
@@ -191,9 +182,7 @@ TEST_F(WildcardRecordTest, FileThatItsVisitorsHaveLeftDoesNotWaitForTheClerk) {
   recover_desktop({&ledger_});
   EXPECT_TRUE(is_served("ledger"));
   EXPECT_FALSE(is_served("untouched"));
-  for (const ClientRecord& record : store->get_recovery_records().clients) {
-    EXPECT_EQ(std::ranges::count(record.file_ids, get_ledger_id() | kUndelegatedMark), 0);
-  }
+  EXPECT_TRUE(store->list_rows<UndelegatedFileRow>().empty());
 }
 
 TEST_F(WildcardRecordTest, EveryHandoffWaitsForItsOwnEntry) {

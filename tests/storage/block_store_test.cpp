@@ -144,7 +144,7 @@ TEST_F(BlockStoreTest, ASnapshotKeepsNamesAndAttributesButNoClientRecords) {
   const FileId link_id =
       store_->create_file(kRootFileId, "link", {FileType::kSymlink, {}, "ledger"})
           ->metadata.file_id;
-  store_->put_client_record(1, "client");
+  store_->put_row({1}, ClientRow{.owner = "client"});
   store_->create_named_snapshot("close").value();
   store_->update_metadata(file_id_, {.mode = 0400}).value();
   store_->rename_entry(kRootFileId, "ledger", kRootFileId, "link").value();
@@ -160,7 +160,7 @@ TEST_F(BlockStoreTest, ASnapshotKeepsNamesAndAttributesButNoClientRecords) {
   EXPECT_EQ(entries[0].name, "ledger");
   EXPECT_EQ(view->list_directory(kRootFileId, entries[0].cookie, 10)->at(0).file_id, link_id);
   unwrap(view->visit_rows([](const MetadataKey& key, std::string_view) {
-    EXPECT_NE(key.table, MetadataTable::kClients);
+    EXPECT_NE(key.table, ClientRow::kTable);
     return IoResult<>{};
   }));
 }

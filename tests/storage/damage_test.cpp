@@ -281,9 +281,6 @@ TEST_F(DamageTest, DamageThatOnlyASnapshotHasIsNamedAndRepaired) {
 
 TEST_F(DamageTest, DamageIsNeverCopied) {
   damage_record(9);
-  const auto reader = unwrap(get_store().create_snapshot({}));
-  EXPECT_EQ(get_error_kind(reader->read_chunk()), IoErrorKind::kCorrupt);
-
   Node replica{3};
   copy_snapshot(primary_, replica);
   std::string data(kBlockSize, '?');

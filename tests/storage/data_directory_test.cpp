@@ -54,7 +54,7 @@ TEST_F(DataDirectoryTest, ServesConcurrentWritersAcrossCheckpoints) {
     return std::string(4096, static_cast<char>('A' + (file_index + round) % 50));
   };
   auto store = unwrap(open_store());
-  store->put_client_record(1, "client");
+  store->put_row({1}, ClientRow{.owner = "client"});
   std::vector<std::vector<FileId>> file_ids(kThreadCount);
   std::vector<std::jthread> threads;
   threads.reserve(kThreadCount);
@@ -70,7 +70,7 @@ TEST_F(DataDirectoryTest, ServesConcurrentWritersAcrossCheckpoints) {
             EXPECT_TRUE(read_all(*store, own_ids[index]) == make_record(index, round - 1));
           }
           if (round % 2 == 0) store->update_metadata(own_ids[index], {.size = 0}).value();
-          store->add_client_file(1, own_ids[index]);
+          store->put_row({1, own_ids[index]}, ClientFileRow{});
           write_blocking(*store, own_ids[index], 0, make_record(index, round));
         }
         wait_until_durable(*store);

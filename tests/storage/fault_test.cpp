@@ -62,7 +62,7 @@ TEST_F(FaultTest, AFailedLogWriteOrSyncAcknowledgesNothingEvenIfARetryWouldSucce
     EXPECT_EQ(failures_.size(), 1);
     EXPECT_TRUE(store_->get_statistics().has_failed);
     EXPECT_LT(store_->get_durable_position(), position);
-    EXPECT_GT(store_->put_client_record(1, "client"), store_->get_durable_position());
+    EXPECT_GT(store_->put_row({1}, ClientRow{.owner = "client"}), store_->get_durable_position());
     EXPECT_EQ(get_error(store_->write_file(file_id_, 0, "record")), StoreError::kIo);
     restart_after_power_loss();
   }
@@ -146,7 +146,7 @@ TEST_F(FaultTest, RefusesWritesWhileTheBufferIsFullButAcceptsRecoveryRecords) {
   EXPECT_LT(store_->get_statistics().buffered_bytes, options_.write_buffer_bytes + 16384);
   bool is_writable = false;
   store_->call_when_writable([&] { is_writable = true; });
-  const LogPosition position = store_->put_client_record(1, "client");
+  const LogPosition position = store_->put_row({1}, ClientRow{.owner = "client"});
   commit_log();
   store_->run_task(StoreTask::kCallbacks);
   EXPECT_EQ(store_->get_durable_position(), position);
@@ -159,11 +159,11 @@ TEST_F(FaultTest, RefusesWritesWhileTheBufferIsFullButAcceptsRecoveryRecords) {
 TEST_F(FaultTest, AFullLogIsNotOverwrittenBeforeItsCheckpoint) {
   uint64_t record_count = 0;
   while (store_->get_durable_position() == store_->get_last_position()) {
-    store_->put_client_record(++record_count, "client");
+    store_->put_row({++record_count}, ClientRow{.owner = "client"});
     commit_log();
   }
   restart_after_power_loss();
-  EXPECT_EQ(store_->get_recovery_records().clients.size(), record_count - 1);
+  EXPECT_EQ(store_->list_rows<ClientRow>().size(), record_count - 1);
 }
 
 TEST_F(FaultTest, AFullDiskRefusesWritesAndRecoversAfterADeletion) {
@@ -173,11 +173,11 @@ TEST_F(FaultTest, AFullDiskRefusesWritesAndRecoversAfterADeletion) {
   EXPECT_EQ(store_->get_space_usage().available_bytes, 0);
   const uint64_t size = store_->get_metadata(file_id_)->size;
   EXPECT_GT(size, 1 << 20);
-  store_->put_client_record(1, "client");
+  store_->put_row({1}, ClientRow{.owner = "client"});
   store_->run_pending_tasks();
   restart_after_power_loss();
   EXPECT_TRUE(read_all(*store_, file_id_) == std::string(size, 'a'));
-  EXPECT_EQ(store_->get_recovery_records().clients.size(), 1);
+  EXPECT_EQ(store_->list_rows<ClientRow>().size(), 1);
 
   ASSERT_TRUE(store_->update_metadata(file_id_, {.size = 0}));
   store_->run_pending_tasks();

@@ -116,14 +116,14 @@ TEST_F(LogGrowthTest, KeepsTheOldSizeUntilARetriedCheckpointSucceeds) {
     ASSERT_TRUE(store_->get_statistics().is_out_of_space);
     EXPECT_EQ(get_log_size(), kInitialSize);
     // This frame follows the pending checkpoint, so only the log holds it.
-    store_->put_client_record(1, fmt::format("client-{}", retry_succeeds));
+    store_->put_row({1}, ClientRow{.owner = fmt::format("client-{}", retry_succeeds)});
     commit_log();
     disk_->clear_failures();
     if (retry_succeeds) store_->run_task(StoreTask::kCheckpoint);
 
     restart_after_power_loss();
     EXPECT_EQ(get_log_size(), (retry_succeeds ? 2 : 1) * kInitialSize);
-    EXPECT_EQ(store_->get_recovery_records().clients.at(0).identity,
+    EXPECT_EQ(store_->list_rows<ClientRow>().at(0).row.owner,
               fmt::format("client-{}", retry_succeeds));
   }
   EXPECT_TRUE(failures_.empty());

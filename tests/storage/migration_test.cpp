@@ -151,7 +151,7 @@ TEST_F(MigrationTest, ServesAtOnceAndMovesTheDataInTheBackground) {
     auto store = unwrap(LogStore::open(path_, options_));
     EXPECT_FALSE(fs::exists(path_ / "metadata.mdb"));
     EXPECT_EQ(store->get_statistics().pool_used_bytes, 0);
-    EXPECT_EQ(store->get_recovery_records().clients.size(), 1);
+    EXPECT_EQ(store->list_rows<ClientRow>().size(), 1);
     EXPECT_EQ(read_store_tree(*store), expected_);
     store.reset();
 

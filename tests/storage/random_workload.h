@@ -3,7 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "storage/format.h"
-#include "storage/restore_record.h"
+#include "storage/schema/tables.h"
 #include "storage/store_fixture.h"
 
 namespace rangefs {
@@ -30,12 +30,14 @@ inline std::string describe_store(Store& store) {
     }
     text += '\n';
   }
-  const RecoveryRecords records = store.get_recovery_records();
-  for (const ClientRecord& client : records.clients) {
-    if (client.identity == kRestoreRecordIdentity) continue;
-    text += fmt::format("client {} {} {}\n", client.record_id, client.identity, client.file_ids);
+  for (const auto& [key, client] : store.list_rows<ClientRow>()) {
+    if (client.state == ClientRow::State::kUnknownClients) continue;
+    text += fmt::format("client {} {}\n", key.id, client.owner);
   }
-  return text + fmt::format("lease {}\n", records.lease_seconds);
+  for (const auto& [key, row] : store.list_rows<ClientFileRow>()) {
+    text += fmt::format("client {} file {}\n", key.id, key.child_id);
+  }
+  return text + fmt::format("lease {}\n", store.get_lease_seconds());
 }
 
 /// Applies random calls of every kind to a few names, and checks file data against strings.
@@ -77,12 +79,12 @@ class RandomWorkload {
         }
         break;
       case 8:
-        draw(3) == 0 ? store.erase_client_record(record_id)
-                     : store.put_client_record(record_id, name);
+        draw(3) == 0 ? store.erase_row<ClientRow>({record_id})
+                     : store.put_row({record_id}, ClientRow{.owner = name});
         break;
       case 9:
-        draw(3) == 0 ? store.remove_client_file(record_id, file_id)
-                     : store.add_client_file(record_id, file_id);
+        draw(3) == 0 ? store.erase_row<ClientFileRow>({record_id, file_id + 1})
+                     : store.put_row({record_id, file_id + 1}, ClientFileRow{});
         break;
       case 10:
         store.put_lease_seconds(draw(100));

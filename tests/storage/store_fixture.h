@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "storage/schema/tables.h"
 #include "storage/support/memory_disk.h"
 
 namespace rangefs {

@@ -6,6 +6,7 @@
 
 #include "net/socket.h"
 #include "replication/driver/log_receiver.h"
+#include "storage/schema/unknown_clients.h"
 
 namespace rangefs {
 namespace {

@@ -10,7 +10,7 @@
 #include "replication/transport/group_config.h"
 #include "storage/checkpoint/epoch_start.h"
 #include "storage/file_io.h"
-#include "storage/restore_record.h"
+#include "storage/schema/unknown_clients.h"
 #include "wire/xdr.h"
 
 namespace rangefs {
@@ -135,18 +135,6 @@ void complete_membership_end(const std::filesystem::path& data_directory, LogSto
   record_unknown_clients(store);
   // After a failure, the next start only has a grace period too.
   store.call_when_durable(store.get_last_position(), [path] { unlink(path.c_str()); });
-}
-
-void record_unknown_clients(Store& store) {
-  const RecoveryRecords records = store.get_recovery_records();
-  // Every server stores its lease period before its first reply.
-  if (records.lease_seconds == 0) return;
-  uint64_t record_id = 1;
-  for (const ClientRecord& record : records.clients) {
-    if (record.identity == kRestoreRecordIdentity) return;
-    record_id = std::max(record_id, record.record_id + 1);
-  }
-  store.put_client_record(record_id, kRestoreRecordIdentity);
 }
 
 }  // namespace rangefs

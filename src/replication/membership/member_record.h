@@ -44,8 +44,4 @@ IoResult<> end_membership(const std::filesystem::path& data_directory);
 /// `record_unknown_clients`.
 void complete_membership_end(const std::filesystem::path& data_directory, LogStore& store);
 
-/// A copy that was not in sync lacks the records of clients that may still hold locks. Gives the
-/// next server on `store` the grace period of a restored one.
-void record_unknown_clients(Store& store);
-
 }  // namespace rangefs

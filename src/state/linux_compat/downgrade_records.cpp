@@ -3,21 +3,6 @@
 #include "state/session/client_record.h"
 
 namespace rangefs {
-namespace {
-
-/// The `identity` of a ClientRecord. Part of the on-disk format.
-struct StoredDowngrade {
-  static constexpr uint32_t kVersion = 0x60001;
-
-  uint32_t version = kVersion;
-  uint64_t client_record_id = 0;
-  FileId file_id = 0;
-  std::string owner;
-  uint64_t first_offset = 0;
-  uint64_t last_offset = 0;
-};
-
-}  // namespace
 
 void record_downgrade(Compound& compound, const FileState& file, std::string_view owner,
                       const HeldLock& lock) {
@@ -30,17 +15,17 @@ void record_downgrade(Compound& compound, const FileState& file, std::string_vie
       })) {
     return;
   }
-  const StoredDowngrade stored{.client_record_id = client.record_id,
-                               .file_id = file.id,
-                               .owner = std::string{owner},
-                               .first_offset = lock.range.first,
-                               .last_offset = lock.range.last};
+  const DowngradeRow stored{.client_record_id = client.record_id,
+                            .file_id = file.id,
+                            .owner = std::string{owner},
+                            .first_offset = lock.range.first,
+                            .last_offset = lock.range.last};
   const std::scoped_lock records_lock{server.linux_records.mutex};
   LinuxRecords::Downgrade& downgrade =
       server.linux_records.downgrades[{client.record_id, file.id, stored.owner}];
   if (downgrade.record_id == 0) downgrade.record_id = server.next_record_id++;
   downgrade.range = lock.range;
-  server.raise_barrier(server.store.put_client_record(downgrade.record_id, encode_xdr(stored)));
+  server.raise_barrier(server.store.put_row({downgrade.record_id}, stored));
 }
 
 void erase_downgrade(ServerState& server, const Client& client, FileId file_id,
@@ -49,7 +34,7 @@ void erase_downgrade(ServerState& server, const Client& client, FileId file_id,
   const std::scoped_lock lock{server.linux_records.mutex};
   if (const auto node = server.linux_records.downgrades.extract(
           {client.record_id, file_id, std::string{owner}})) {
-    server.raise_barrier(server.store.erase_client_record(node.mapped().record_id));
+    server.raise_barrier(server.store.erase_row<DowngradeRow>({node.mapped().record_id}));
   }
 }
 
@@ -69,13 +54,15 @@ std::vector<HeldLock> apply_downgrade(Compound& compound, std::string_view owner
   return parts.list_locks();
 }
 
-bool load_downgrade(ServerState& server, const ClientRecord& record,
-                    const RecordedFilePredicate& is_recorded) {
-  const auto stored = decode_identity<StoredDowngrade>(record);
-  if (!stored || !is_recorded(stored->client_record_id, stored->file_id)) return false;
-  server.linux_records.downgrades[{stored->client_record_id, stored->file_id, stored->owner}] = {
-      record.record_id, {stored->first_offset, stored->last_offset}};
-  return true;
+void load_downgrades(ServerState& server, const RecordedFilePredicate& is_recorded) {
+  for (const auto& [key, row] : load_record_rows<DowngradeRow>(server)) {
+    if (!is_recorded(row.client_record_id, row.file_id)) {
+      server.store.erase_row<DowngradeRow>(key);
+      continue;
+    }
+    server.linux_records.downgrades[{row.client_record_id, row.file_id, row.owner}] = {
+        key.id, {row.first_offset, row.last_offset}};
+  }
 }
 
 }  // namespace rangefs

@@ -21,8 +21,7 @@ void erase_downgrade(ServerState& server, const Client& client, FileId file_id,
 std::vector<HeldLock> apply_downgrade(Compound& compound, std::string_view owner,
                                       const HeldLock& lock);
 
-/// Returns whether `record` is a downgrade on a file that its client may reclaim.
-bool load_downgrade(ServerState& server, const ClientRecord& record,
-                    const RecordedFilePredicate& is_recorded);
+/// Erases the downgrades on files that their clients may not reclaim.
+void load_downgrades(ServerState& server, const RecordedFilePredicate& is_recorded);
 
 }  // namespace rangefs

@@ -5,22 +5,13 @@
 namespace rangefs {
 namespace {
 
-/// The `identity` of a ClientRecord. Part of the on-disk format.
-struct StoredLockUser {
-  static constexpr uint32_t kVersion = 0x50001;
-
-  uint32_t version = kVersion;
-  std::string owner;
-  Principal principal;
-};
-
 /// A host that never returns leaves its record. Requires the records' mutex.
 void erase_oldest_lock_user(ServerState& server) {
   auto& users = server.linux_records.lock_users;
   const auto oldest = std::ranges::min_element(users, {}, [](const auto& entry) {
     return std::pair{entry.second.lock_time, entry.second.record_id};
   });
-  server.store.erase_client_record(oldest->second.record_id);
+  server.store.erase_row<KernelClientRow>({oldest->second.record_id});
   users.erase(oldest);
 }
 
@@ -37,7 +28,7 @@ void expire_lock_user(EventContext& context, const std::shared_ptr<Client>& clie
       entry->second.lock_time = server.get_lease_time();
     } else if (entry != users.end() &&
                server.get_lease_time() > entry->second.lock_time + server.options.lease) {
-      server.store.erase_client_record(entry->second.record_id);
+      server.store.erase_row<KernelClientRow>({entry->second.record_id});
       users.erase(entry);
     }
   }
@@ -50,7 +41,7 @@ void add_unknown_lock_users(ServerState& server, uint64_t record_id) {
   server.timers.add_timer(server.options.retention_period, [record_id](EventContext& context) {
     const std::scoped_lock lock{context.server.linux_records.mutex};
     context.server.linux_records.lock_users.erase({std::string{}, Principal{}});
-    context.server.store.erase_client_record(record_id);
+    context.server.store.erase_row<KernelClientRow>({record_id});
   });
 }
 
@@ -67,9 +58,10 @@ void record_lock_user(Compound& compound) {
   user.lock_time = server.get_lease_time();
   if (user.record_id == 0) {
     user.record_id = server.next_record_id++;
-    user.position = server.store.put_client_record(
-        user.record_id,
-        encode_xdr(StoredLockUser{.owner = client.name.owner, .principal = client.principal}));
+    user.position = server.store.put_row(
+        {user.record_id}, KernelClientRow{.owner = client.name.owner,
+                                          .uid = client.principal.uid,
+                                          .peer_identity = client.principal.peer_identity});
   }
   compound.require_durable(user.position);
 }
@@ -82,7 +74,7 @@ bool is_lock_user(ServerState& server, const std::string& owner, const Principal
 void record_unknown_lock_users(ServerState& server) {
   if (is_lock_user(server, {}, {})) return;
   const uint64_t record_id = server.next_record_id++;
-  server.raise_barrier(server.store.put_client_record(record_id, encode_xdr(StoredLockUser{})));
+  server.raise_barrier(server.store.put_row({record_id}, KernelClientRow{}));
   add_unknown_lock_users(server, record_id);
 }
 
@@ -95,12 +87,11 @@ void start_lock_user_expiry(ServerState& server, const std::shared_ptr<Client>& 
   server.timers.add_timer(server.get_lease_time() + server.options.lease, client, expire_lock_user);
 }
 
-bool load_lock_user(ServerState& server, const ClientRecord& record) {
-  const auto stored = decode_identity<StoredLockUser>(record);
-  if (!stored) return false;
-  server.linux_records.lock_users[{stored->owner, stored->principal}].record_id = record.record_id;
-  if (stored->owner.empty()) add_unknown_lock_users(server, record.record_id);
-  return true;
+void load_lock_users(ServerState& server) {
+  for (const auto& [key, row] : load_record_rows<KernelClientRow>(server)) {
+    server.linux_records.lock_users[{row.owner, {row.uid, row.peer_identity}}].record_id = key.id;
+    if (row.owner.empty()) add_unknown_lock_users(server, key.id);
+  }
 }
 
 }  // namespace rangefs

@@ -30,7 +30,6 @@ bool may_be_lock_user(ServerState& server, const Client& client);
 /// for a lease period.
 void start_lock_user_expiry(ServerState& server, const std::shared_ptr<Client>& client);
 
-/// Returns whether `record` is that of a lock user.
-bool load_lock_user(ServerState& server, const ClientRecord& record);
+void load_lock_users(ServerState& server);
 
 }  // namespace rangefs

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "state/session/client_record.h"
+
 namespace rangefs {
 namespace {
 
@@ -15,22 +17,6 @@ constexpr uint64_t kMaxPageSize = kPageSizes.back();
 constexpr size_t kReservedExtentDivisor = 4096;
 /// How many records of an ended guard are erased at once.
 constexpr size_t kErasureBatchSize = 1024;
-
-/// The `identity` of a ClientRecord without files. One for the guard, with an empty `span`, one
-/// for each extent, and one for the untracked range. The first has the lowest record ID. Part of
-/// the on-disk format.
-struct StoredGuard {
-  /// Distinct from every version of a client's identity.
-  static constexpr uint32_t kVersion = 0x10001;
-  static constexpr uint32_t kUntrackedRangeVersion = 0x10002;
-
-  uint32_t version = kVersion;
-  FileId file_id = 0;
-  uint64_t client_record_id = 0;
-  uint64_t returned_size = 0;
-  ByteSpan span;
-  uint64_t previous_hash = 0;
-};
 
 ByteSpan get_page(uint64_t offset, uint64_t page_size) {
   const uint64_t start = offset - offset % page_size;
@@ -55,15 +41,35 @@ bool is_former_holder(const Compound& compound, const FileState& file) {
 
 /// The log is ordered, so the record is durable no later than the write that follows it.
 LogPosition put_record(ServerState& server, const FileState& file, uint64_t record_id,
-                       ByteSpan span = {}, uint64_t previous_hash = 0,
-                       uint32_t version = StoredGuard::kVersion) {
-  return server.store.put_client_record(
-      record_id, encode_xdr(StoredGuard{.version = version,
-                                        .file_id = file.id,
-                                        .client_record_id = file.stale_pages->client_record_id,
-                                        .returned_size = file.stale_pages->returned_size,
-                                        .span = span,
-                                        .previous_hash = previous_hash}));
+                       StalePageRow::Kind kind, ByteSpan span = {}, uint64_t previous_hash = 0) {
+  return server.store.put_row({record_id},
+                              StalePageRow{.kind = kind,
+                                           .file_id = file.id,
+                                           .client_record_id = file.stale_pages->client_record_id,
+                                           .returned_size = file.stale_pages->returned_size,
+                                           .offset = span.offset,
+                                           .end_offset = span.end,
+                                           .previous_hash = previous_hash});
+}
+
+/// Returns false if the row's guard has ended. Call it in order of record ID.
+bool load_record(ServerState& server, uint64_t record_id, const StalePageRow& row) {
+  const LockedFile file = server.files.lock_file(row.file_id);
+  if (row.kind == StalePageRow::Kind::kGuard) {
+    file->stale_pages =
+        std::make_unique<StalePageGuard>(StalePageGuard{.record_id = record_id,
+                                                        .client_record_id = row.client_record_id,
+                                                        .returned_size = row.returned_size});
+  } else if (!file->stale_pages) {
+    return false;
+  } else if (row.kind == StalePageRow::Kind::kUntrackedRange) {
+    file->stale_pages->untracked_range = {row.offset, row.end_offset - 1};
+    file->stale_pages->untracked_record_id = record_id;
+  } else {
+    file->stale_pages->extents[row.offset] = {row.end_offset, row.previous_hash, record_id};
+    ++server.guarded_extent_count;
+  }
+  return true;
 }
 
 bool has_unflushed_lock(const FileState& file, ByteSpan page) {
@@ -88,8 +94,8 @@ void extend_untracked_range(ServerState& server, FileState& file, ByteSpan page)
                         std::max(previous.last, page.end - 1)};
   if (std::exchange(guard.untracked_range, range) == range) return;
   if (guard.untracked_record_id == 0) guard.untracked_record_id = server.next_record_id++;
-  put_record(server, file, guard.untracked_record_id, {range.first, range.last + 1}, 0,
-             StoredGuard::kUntrackedRangeVersion);
+  put_record(server, file, guard.untracked_record_id, StalePageRow::Kind::kUntrackedRange,
+             {range.first, range.last + 1});
 }
 
 /// Adds extents for the bytes of `span` that have none. `span` lies inside one largest page.
@@ -115,7 +121,8 @@ Status add_extents(Compound& compound, FileState& file, ByteSpan span) {
     }
     if (!result) return convert_error(result.error());
     const StalePageGuard::Extent extent{end, compute_hash(previous), server.next_record_id++};
-    put_record(server, file, extent.record_id, {offset, end}, extent.previous_hash);
+    put_record(server, file, extent.record_id, StalePageRow::Kind::kExtent, {offset, end},
+               extent.previous_hash);
     guard.extents.emplace(offset, extent);
     ++server.guarded_extent_count;
     offset = end;
@@ -187,7 +194,7 @@ bool may_flush_untracked_page(const FileState& file, const LockState* lock, Byte
 void erase_extents(ServerState& server, const std::shared_ptr<StalePageGuard>& guard) {
   auto entry = guard->extents.begin();
   for (size_t count = 0; count < kErasureBatchSize && entry != guard->extents.end(); ++count) {
-    server.store.erase_client_record(entry++->second.record_id);
+    server.store.erase_row<StalePageRow>({entry++->second.record_id});
     --server.guarded_extent_count;
   }
   guard->extents.erase(guard->extents.begin(), entry);
@@ -233,7 +240,8 @@ void start_stale_page_guard(Compound& compound, FileState& file, const Holder& h
           .client_record_id = holder.client->record_id,
           .returned_size = server.store.get_metadata(file.id).value_or(FileMetadata{}).size});
       // After the reply the client no longer reclaims the delegation, which would restore a guard.
-      compound.require_durable(put_record(server, file, file.stale_pages->record_id));
+      compound.require_durable(
+          put_record(server, file, file.stale_pages->record_id, StalePageRow::Kind::kGuard));
     }
     if (is_former_holder(compound, file)) file.stale_pages->unflushed_owners.insert(owner_id);
   }
@@ -259,9 +267,9 @@ LogPosition end_stale_page_guard(ServerState& server, FileState& file, uint64_t 
   if (!file.stale_pages || file.stale_pages->client_record_id != client_record_id) return 0;
   const std::shared_ptr<StalePageGuard> guard = std::move(file.stale_pages);
   // First: without this record, a restart discards the others.
-  const LogPosition position = server.store.erase_client_record(guard->record_id);
+  const LogPosition position = server.store.erase_row<StalePageRow>({guard->record_id});
   if (guard->extents.empty() && !guard->untracked_range) return 0;
-  if (guard->untracked_range) server.store.erase_client_record(guard->untracked_record_id);
+  if (guard->untracked_range) server.store.erase_row<StalePageRow>({guard->untracked_record_id});
   erase_extents(server, guard);
   return position;
 }
@@ -305,38 +313,19 @@ void forget_extents(Compound& compound, FileState& file, ByteSpan span) {
   StalePageGuard& guard = *file.stale_pages;
   for (auto entry = find_extent(guard, span.offset);
        entry != guard.extents.end() && entry->first < span.end;) {
-    compound.require_durable(compound.get_store().erase_client_record(entry->second.record_id));
+    compound.require_durable(
+        compound.get_store().erase_row<StalePageRow>({entry->second.record_id}));
     --compound.get_server().guarded_extent_count;
     entry = guard.extents.erase(entry);
   }
 }
 
-bool load_guard_record(ServerState& server, const ClientRecord& record,
-                       const RecordedFilePredicate& is_recorded) {
-  StoredGuard stored;
-  if (!XdrReader{record.identity}(stored) ||
-      (stored.version != StoredGuard::kVersion &&
-       stored.version != StoredGuard::kUntrackedRangeVersion) ||
-      !is_recorded(stored.client_record_id, stored.file_id)) {
-    return false;
+void load_stale_page_guards(ServerState& server, const RecordedFilePredicate& is_recorded) {
+  for (const auto& [key, row] : load_record_rows<StalePageRow>(server)) {
+    if (!is_recorded(row.client_record_id, row.file_id) || !load_record(server, key.id, row)) {
+      server.store.erase_row<StalePageRow>(key);
+    }
   }
-  const LockedFile file = server.files.lock_file(stored.file_id);
-  if (stored.span.end == 0) {
-    file->stale_pages =
-        std::make_unique<StalePageGuard>(StalePageGuard{.record_id = record.record_id,
-                                                        .client_record_id = stored.client_record_id,
-                                                        .returned_size = stored.returned_size});
-  } else if (!file->stale_pages) {
-    return false;
-  } else if (stored.version == StoredGuard::kUntrackedRangeVersion) {
-    file->stale_pages->untracked_range = {stored.span.offset, stored.span.end - 1};
-    file->stale_pages->untracked_record_id = record.record_id;
-  } else {
-    file->stale_pages->extents[stored.span.offset] = {stored.span.end, stored.previous_hash,
-                                                      record.record_id};
-    ++server.guarded_extent_count;
-  }
-  return true;
 }
 
 }  // namespace rangefs

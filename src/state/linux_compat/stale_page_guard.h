@@ -51,9 +51,7 @@ void forget_extents(Compound& compound, FileState& file, ByteSpan span);
 /// Whether the client with this recovery record may hold state on the file.
 using RecordedFilePredicate = std::function<bool(uint64_t client_record_id, FileId file_id)>;
 
-/// Restores a part of a guard from `record`. Returns false if the record is not a guard's, or its
-/// guard has ended. Call it in order of record ID. Takes the file's mutex.
-bool load_guard_record(ServerState& server, const ClientRecord& record,
-                       const RecordedFilePredicate& is_recorded);
+/// Restores the guards, and erases the rows of those that have ended. No mutex may be held.
+void load_stale_page_guards(ServerState& server, const RecordedFilePredicate& is_recorded);
 
 }  // namespace rangefs

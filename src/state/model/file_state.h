@@ -128,7 +128,7 @@ struct FileWait {
 /// The path by which client rules apply to a file that has lost its last name.
 struct LastPath {
   std::string path;
-  uint64_t record_id = 0;  ///< 0 if it is not stored.
+  bool is_stored = false;
 };
 
 /// See state/session/advance_records.h.

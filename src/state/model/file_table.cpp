@@ -1,5 +1,7 @@
 #include "state/model/file_table.h"
 
+#include "storage/schema/tables.h"
+
 namespace rangefs {
 namespace {
 
@@ -48,9 +50,7 @@ LockedFile FileTable::find_and_lock(FileId file_id, bool may_create) {
 
 void FileTable::remove_file(FileState& file) {
   if (file.is_orphan) store_.delete_orphan(file.id);
-  if (file.last_path && file.last_path->record_id != 0) {
-    store_.erase_client_record(file.last_path->record_id);
-  }
+  if (file.last_path && file.last_path->is_stored) store_.erase_row<LastPathRow>({file.id});
   file.is_removed = true;
   Shard& shard = get_shard(file.id);
   const std::scoped_lock lock{shard.mutex};

@@ -81,7 +81,7 @@ inline bool is_referral(const FileMetadata& file) {
 }
 
 /// The start of the client owner of a live restore.
-inline constexpr const char* kRestoreClientName = "rangefs restore";
+inline constexpr const char* kRestoreClientName = "rangefs restore-v2";
 
 /// Where a referral leads.
 struct RemoteVolume {

@@ -38,7 +38,6 @@ struct OwnerRecord {
 struct CoveredFiles {
   std::atomic<size_t> unresolved_client_count = 0;  ///< Of those with wildcard records.
   std::vector<FileId> file_ids;
-  std::vector<uint64_t> list_record_ids;
 };
 
 /// The work that a timer or a store callback starts, which is implemented above this directory.
@@ -106,8 +105,8 @@ struct ServerState {
   DirectoryCacheTable directory_caches;
   std::vector<std::weak_ptr<Compound>> directory_waiters;  ///< For the answer to a recall.
 
-  std::mutex restore_mutex;                       ///< Precedes a file's mutex.
-  std::map<FileId, uint64_t> restore_record_ids;  ///< See state/recovery/restore_marks.h.
+  std::mutex restore_mutex;                    ///< Precedes a file's mutex.
+  absl::btree_set<FileId> restore_marked_ids;  ///< See state/recovery/restore_marks.h.
 
   std::shared_mutex volume_mutex;
   std::map<uint32_t, RemoteVolume> remote_volumes;

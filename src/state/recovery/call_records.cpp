@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 
 /// In `CallRecord::result`: the rest is an offset. Any other nonzero result is a created file's ID.
 constexpr uint64_t kOffsetFlag = uint64_t{1} << 63;
+/// Set in every record ID. Stored records depend on it.
+constexpr uint64_t kRecordIdFlag = uint64_t{1} << 63;
 constexpr Duration kExpiryInterval = 10min;
 constexpr size_t kExpiryBatchSize = 128;
 
@@ -19,7 +21,7 @@ uint64_t compute_record_id(const Client& client, uint32_t slot_id) {
   for (const std::string* part : {&client.name.owner, &client.principal.peer_identity}) {
     hash = XXH3_64bits_withSeed(part->data(), part->size(), hash);
   }
-  return hash | CallRecord::kIdFlag;
+  return hash | kRecordIdFlag;
 }
 
 void note_slot(Client& client, uint32_t slot_id) {
@@ -65,7 +67,7 @@ Status reply_call_record(Compound& compound, const nfs::FindCallArgs& args) {
   if (is_predecessor_executing(compound.get_server(), compound.get_client())) return Status::kDelay;
   Store& store = compound.get_store();
   const auto record =
-      store.find_call_record(compute_record_id(compound.get_client(), args.slot_id));
+      store.find_row<CallRecord>({compute_record_id(compound.get_client(), args.slot_id)});
   if (!record || record->serial != args.serial) {
     compound.reply(nfs::FindCallResult{});
     return Status::kOk;
@@ -89,8 +91,8 @@ Status reply_call_record(Compound& compound, const nfs::FindCallArgs& args) {
 
 void erase_call_records(ServerState& server, const Client& client) {
   for (uint32_t slot_id = 0; slot_id < client.recorded_slot_count; ++slot_id) {
-    const uint64_t record_id = compute_record_id(client, slot_id);
-    if (server.store.find_call_record(record_id)) server.store.erase_client_record(record_id);
+    const RowKey key{compute_record_id(client, slot_id)};
+    if (server.store.find_row<CallRecord>(key)) server.store.erase_row<CallRecord>(key);
   }
 }
 

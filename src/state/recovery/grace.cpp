@@ -11,7 +11,6 @@
 #include "state/session/leases.h"
 #include "state/session/sessions.h"
 #include "storage/log_position.h"
-#include "storage/restore_record.h"
 
 namespace rangefs {
 namespace {
@@ -62,24 +61,59 @@ void fence_if_reclaiming(ServerState& server, const std::shared_ptr<Client>& cli
                           });
 }
 
-/// Loads the records of the covered files, stale page guards and last paths, and erases those that
-/// serve no purpose.
-void load_file_records(ServerState& server, const RecoveryRecords& records) {
-  std::map<uint64_t, const Recovery*> recoveries;
-  for (const auto& [key, recovery] : server.absent_clients) {
-    recoveries.emplace(recovery->record_id, recovery.get());
+/// Fills `server.absent_clients`, puts their files in grace, and erases the other client records.
+/// Returns whether a record stands for unknown clients.
+bool load_absent_clients(ServerState& server) {
+  std::map<uint64_t, FileAccessMap> files;
+  for (const auto& [key, row] : server.store.list_rows<ClientFileRow>()) {
+    files[key.id].emplace(key.child_id, row.access);
+    add_grace_reference(server, *server.files.lock_file(key.child_id));
   }
-  const RecordedFilePredicate is_recorded = [&](uint64_t record_id, FileId file_id) {
-    return recoveries.contains(record_id) && recoveries.at(record_id)->files.contains(file_id);
-  };
-  const absl::btree_set<uint64_t> kept_ids = load_covered_files(server, records);
-  for (const ClientRecord& record : records.clients) {
-    if (!recoveries.contains(record.record_id) && !kept_ids.contains(record.record_id) &&
-        !load_guard_record(server, record, is_recorded) && !load_last_path(server, record) &&
-        !load_restore_mark(server, record) && !load_lock_user(server, record) &&
-        !load_downgrade(server, record, is_recorded)) {
-      server.store.erase_client_record(record.record_id);
+  auto wildcards = load_wildcard_records(server);
+  bool has_unknown_clients = false;
+  for (auto& [key, client] : load_record_rows<ClientRow>(server)) {
+    if (client.state == ClientRow::State::kUnknownClients) {
+      // They can neither reclaim nor resend, so the files stay readable.
+      has_unknown_clients = true;
+      client.host = "(clients from before the restore)";
+    } else if (!files.contains(key.id) && !wildcards.contains(key.id) &&
+               !server.options.has_server_wide_grace) {
+      server.store.erase_row<ClientRow>(key);
+      continue;
     }
+    server.absent_clients.emplace(
+        std::pair{client.owner, Principal{client.uid, client.peer_identity}},
+        std::make_unique<Recovery>(
+            Recovery{key.id,
+                     {.owner = client.owner, .host = client.host, .address = client.address},
+                     std::move(files[key.id]),
+                     std::move(wildcards[key.id]),
+                     client.state == ClientRow::State::kFenced,
+                     client.verifier}));
+  }
+  return has_unknown_clients;
+}
+
+/// Loads the other tables, and erases the rows that serve no purpose.
+void load_file_records(ServerState& server) {
+  const RecordedFilePredicate is_recorded = [&](uint64_t record_id, FileId file_id) {
+    return server.store.find_row<ClientFileRow>({record_id, file_id}).has_value();
+  };
+  load_covered_files(server);
+  load_stale_page_guards(server, is_recorded);
+  load_last_paths(server);
+  load_restore_marks(server);
+  load_lock_users(server);
+  load_downgrades(server, is_recorded);
+}
+
+void publish_grace_state(ServerState& server) {
+  const bool has_files_in_grace = std::ranges::any_of(
+      server.absent_clients, [](const auto& entry) { return !entry.second->files.empty(); });
+  if (has_files_in_grace && is_group_primary(server)) {
+    server.store.put_row({}, GraceRow{});
+  } else if (server.store.find_row<GraceRow>({})) {
+    server.store.erase_row<GraceRow>({});
   }
 }
 
@@ -90,7 +124,7 @@ void release_recovery(EventContext& context, const Recovery& recovery, Client* c
     if (client == nullptr || file->find_holder(*client) == nullptr) {
       end_stale_page_guard(server, *file, recovery.record_id);
       if (client != nullptr) {
-        server.raise_barrier(erase_recorded_file(server, recovery.record_id, file_id, access));
+        server.raise_barrier(server.store.erase_row<ClientFileRow>({recovery.record_id, file_id}));
       }
     }
     release_grace_reference(context, *file);
@@ -100,7 +134,7 @@ void release_recovery(EventContext& context, const Recovery& recovery, Client* c
   server.completed_clients.erase(recovery.record_id);
   if (--server.unresolved_recovery_count == 0) {
     server.is_in_server_wide_grace = false;
-    if (is_group_primary(server)) server.store.erase_client_record(kGraceRecordId);
+    if (is_group_primary(server)) server.store.erase_row<GraceRow>({});
     // A client that lost its last reply relies on the previous lease period until `grace_end`.
     server.timers.add_timer(server.grace_end, [](EventContext& later) {
       later.server.store.put_lease_seconds(later.server.options.lease.count());
@@ -139,52 +173,14 @@ void release_completed_clients(EventContext& context) {
 }  // namespace
 
 void start_grace(ServerState& server) {
-  RecoveryRecords records = server.store.get_recovery_records();
+  server.store.convert_legacy_records();
+  const uint32_t stored_lease_seconds = server.store.get_lease_seconds();
   // Every instance stores its lease period before its first reply.
-  if (records.lease_seconds != 0) server.directory_caches.inherit_leases(server.last_tick_time);
-  std::ranges::sort(records.clients, {}, &ClientRecord::record_id);
-  auto wildcards = load_wildcard_records(records);
-  bool is_restored = false;
-  bool has_files_in_grace = false;
-  for (const ClientRecord& record : records.clients) {
-    server.next_record_id = std::max(server.next_record_id.load(), record.record_id + 1);
-    StoredIdentity identity;
-    XdrReader reader{record.identity};
-    const bool is_readable =
-        reader(identity) && (identity.version == StoredIdentity::kVersion ||
-                             identity.version == StoredIdentity::kFencedVersion);
-    const bool is_restore_record = record.identity == kRestoreRecordIdentity;
-    is_restored |= is_restore_record;
-    if (!is_restore_record && record.file_ids.empty() && !wildcards.contains(record.record_id) &&
-        !(is_readable && server.options.has_server_wide_grace)) {
-      continue;
-    }
-    // No client matches an unreadable identity, so its files wait for the whole grace period.
-    if (!is_readable) identity = {};
-    if (is_restore_record) identity.host = "(clients from before the restore)";
-    // Nobody can reclaim or resend after a restore, so its files stay readable.
-    FileAccessMap files = is_restore_record ? FileAccessMap{} : load_recorded_files(server, record);
-    has_files_in_grace |= !files.empty();
-    std::optional<nfs::Verifier> verifier{std::in_place};
-    if (!is_readable || !reader(*verifier)) verifier.reset();
-    for (const auto& [file_id, access] : files) {
-      add_grace_reference(server, *server.files.lock_file(file_id));
-    }
-    server.absent_clients.emplace(
-        std::pair{identity.owner, identity.principal},
-        std::make_unique<Recovery>(
-            Recovery{record.record_id,
-                     {.owner = identity.owner, .host = identity.host, .address = identity.address},
-                     std::move(files),
-                     std::move(wildcards[record.record_id]),
-                     identity.version == StoredIdentity::kFencedVersion,
-                     verifier}));
-  }
-  load_file_records(server, records);
+  if (stored_lease_seconds != 0) server.directory_caches.inherit_leases(server.last_tick_time);
+  const bool is_restored = load_absent_clients(server);
+  load_file_records(server);
   if (is_restored) record_unknown_lock_users(server);
-  if (has_files_in_grace && is_group_primary(server)) {
-    server.store.put_client_record(kGraceRecordId, kGraceRecordIdentity);
-  }
+  publish_grace_state(server);
   for (const FileId file_id : server.store.list_orphans()) {
     server.files.lock_file(file_id)->is_orphan = true;
   }
@@ -193,14 +189,14 @@ void start_grace(ServerState& server) {
   // The stored lease is the longest that any recorded client can be relying on.
   std::chrono::seconds longest_lease = server.options.lease;
   if (!server.absent_clients.empty()) {
-    std::chrono::seconds previous_lease{records.lease_seconds};
+    std::chrono::seconds previous_lease{stored_lease_seconds};
     longest_lease = std::max(longest_lease, previous_lease);
     if (is_restored) previous_lease = longest_lease;  // It may have grown since the backup.
     server.grace_end = previous_lease + kMaxTickGap;
     server.timers.add_timer(server.grace_end, expire_absent_clients);
     server.is_in_server_wide_grace = server.options.has_server_wide_grace || is_restored;
   }
-  if (longest_lease.count() != records.lease_seconds) {
+  if (longest_lease.count() != stored_lease_seconds) {
     server.raise_barrier(server.store.put_lease_seconds(longest_lease.count()));
   }
 }
@@ -235,7 +231,7 @@ void revoke_absent_clients(
     const auto& recovery = recoveries.emplace_back(std::move(entry->second));
     server.absent_clients.erase(entry);
     // Erased under the mutex, so that a client returning now writes its new record after this.
-    server.raise_barrier(server.store.erase_client_record(recovery->record_id));
+    server.raise_barrier(server.store.erase_row<ClientRow>({recovery->record_id}));
   }
   lock.unlock();
   for (const auto& recovery : recoveries) {

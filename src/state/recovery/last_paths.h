@@ -10,7 +10,7 @@ namespace rangefs {
 /// Returns the position to wait for, or 0. Requires the file's mutex.
 LogPosition set_last_path(ServerState& server, FileState& file, std::string_view path);
 
-/// Returns false if `record` is not a last path. Call it once the files are in their grace period.
-bool load_last_path(ServerState& server, const ClientRecord& record);
+/// Call it once the files are in their grace period.
+void load_last_paths(ServerState& server);
 
 }  // namespace rangefs

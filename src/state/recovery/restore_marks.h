@@ -5,7 +5,6 @@
 // it. So no program sees a mixture of two versions, even after a crash of either process.
 
 #include "state/model/server_state.h"
-#include "storage/restore_record.h"
 
 namespace rangefs {
 
@@ -15,13 +14,12 @@ void set_restore_mark(ServerState& server, FileId file_id, bool is_marked);
 /// The marked files that have a name. Erases the marks of deleted ones. No mutex may be held.
 std::vector<FileId> list_restore_marks(ServerState& server);
 
-/// Returns false if `record` is of another kind.
-bool load_restore_mark(ServerState& server, const ClientRecord& record);
+void load_restore_marks(ServerState& server);
 
 /// A client that imitates the name gains only a lock on, or a read of, a file that it may open
 /// anyway.
 inline bool is_refused_by_restore_mark(const FileState& file, const Client& client) {
-  return file.has_restore_mark && !client.name.owner.starts_with(kMarkingRestoreClientName);
+  return file.has_restore_mark && !client.name.owner.starts_with(kRestoreClientName);
 }
 
 /// For a READ of a marked file: kDelay while a restore has it open, and kIo afterwards. Requires

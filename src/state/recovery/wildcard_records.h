@@ -14,13 +14,12 @@
 
 namespace rangefs {
 
-/// Returns the wildcard records, by the ID of their client's recovery record.
-std::map<uint64_t, std::vector<WildcardRecord>> load_wildcard_records(
-    const RecoveryRecords& records);
+/// Returns the wildcard records, by the ID of their client's recovery record. Erases those without
+/// one.
+std::map<uint64_t, std::vector<WildcardRecord>> load_wildcard_records(ServerState& server);
 
-/// Puts the covered files in grace. Call it once `server.absent_clients` is loaded. Returns the IDs
-/// of the records that the store must keep.
-absl::btree_set<uint64_t> load_covered_files(ServerState& server, const RecoveryRecords& records);
+/// Puts the covered files in grace. Call it once `server.absent_clients` is loaded.
+void load_covered_files(ServerState& server);
 
 /// Whether a wildcard record lets the client reclaim an open, with the kShare* bits of `access`, of
 /// a file that its recovery record does not name. If the client may also have locks there, adds the

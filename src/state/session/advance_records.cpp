@@ -16,7 +16,7 @@ void erase_advance_record(ServerState& server, FileState& file) {
   const AdvanceRecord record = *std::exchange(file.advance_record, std::nullopt);
   const std::scoped_lock lock{record.client->mutex};
   if (record.client->is_revoked) return;
-  erase_recorded_file(server, record.client->record_id, file.id, record.access);
+  server.store.erase_row<ClientFileRow>({record.client->record_id, file.id});
 }
 
 void add_advance_record(ServerState& server, FileId file_id, const Credentials& caller,
@@ -32,7 +32,8 @@ void add_advance_record(ServerState& server, FileId file_id, const Credentials& 
   }
   const std::scoped_lock lock{record.client->mutex};
   if (record.client->is_revoked) return;
-  record.position = add_recorded_file(server, record.client->record_id, file_id, record.access);
+  record.position =
+      server.store.put_row({record.client->record_id, file_id}, ClientFileRow{record.access});
   file->advance_record = record;
 }
 

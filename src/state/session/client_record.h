@@ -6,30 +6,18 @@
 // the position to wait for, or 0.
 
 #include "state/model/server_state.h"
+#include "storage/schema/tables.h"
 
 namespace rangefs {
 
-/// The `identity` of a ClientRecord. The client's identifying verifier follows, if it has one, and
-/// releases before 0.4.0 ignore it. Part of the on-disk format.
-struct StoredIdentity {
-  static constexpr uint32_t kVersion = 1;
-  /// The same fields, of a client that may not reclaim. Earlier releases take it for unreadable,
-  /// which has the same effect.
-  static constexpr uint32_t kFencedVersion = 2;
-
-  uint32_t version = kVersion;
-  std::string owner;
-  Principal principal;
-  std::string host;
-  std::string address;
-};
-
-/// Decodes an `identity` that begins with `Stored::kVersion`.
-template <typename Stored>
-std::optional<Stored> decode_identity(const ClientRecord& record) {
-  Stored stored;
-  if (!XdrReader{record.identity}(stored) || stored.version != Stored::kVersion) return {};
-  return stored;
+/// Lists a table whose keys are record IDs, and keeps `server.next_record_id` above them.
+template <typename Row>
+std::vector<KeyedRow<Row>> load_record_rows(ServerState& server) {
+  std::vector<KeyedRow<Row>> rows = server.store.list_rows<Row>();
+  if (!rows.empty()) {
+    server.next_record_id = std::max(server.next_record_id.load(), rows.back().key.id + 1);
+  }
+  return rows;
 }
 
 /// Stores whether the client may reclaim. Call it after a change of `client.is_fenced` or of
@@ -46,21 +34,8 @@ LogPosition record_client_file(ServerState& server, Client& client, FileId file_
 /// Removes the file from `client.files`, and from the record unless it may still be reclaimed.
 LogPosition erase_client_file(ServerState& server, Client& client, FileId file_id);
 
-LogPosition add_recorded_file(ServerState& server, uint64_t record_id, FileId file_id,
-                              uint32_t access);
-
-LogPosition erase_recorded_file(ServerState& server, uint64_t record_id, FileId file_id,
-                                uint32_t access);
-
-/// Returns the marked files, and erases their marks before any reply. See
-/// state/recovery/wildcard_records.h.
-absl::btree_set<FileId> take_undelegated_marks(ServerState& server, const RecoveryRecords& records);
-
 /// Writes the whole record of a dormant client again.
 LogPosition restore_client_record(ServerState& server, Client& client);
-
-/// Decodes the files of `record`, and erases entries that a wider one supersedes.
-FileAccessMap load_recorded_files(ServerState& server, const ClientRecord& record);
 
 std::vector<FileId> list_file_ids(const FileAccessMap& files);
 

@@ -19,7 +19,7 @@ void mark_revoked(EventContext& context, const std::shared_ptr<Client>& client,
                             static_cast<size_t>(client->delegation_count)};
   }
   if (client->record_id != 0) {
-    const LogPosition position = server.store.erase_client_record(client->record_id);
+    const LogPosition position = server.store.erase_row<ClientRow>({client->record_id});
     if (revocation) server.raise_barrier(position);
   }
   client->is_revoked = true;  // Last: other threads drop the client's state once they see it.
@@ -40,7 +40,7 @@ void check_lease(EventContext& context, const std::shared_ptr<Client>& client) {
       check_time += dormancy_delay;
       if (now >= check_time && client->executing_count == 0) {
         if (!std::exchange(client->is_dormant, true)) {
-          server.store.erase_client_record(client->record_id);
+          server.store.erase_row<ClientRow>({client->record_id});
         }
         check_time = now + dormancy_delay;
       }

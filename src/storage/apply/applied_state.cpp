@@ -1,7 +1,7 @@
 #include "storage/apply/applied_state.h"
 
 #include "base/check.h"
-#include "storage/restore_mark_row.h"
+#include "storage/schema/table_registry.h"
 
 namespace rangefs {
 namespace {
@@ -51,9 +51,8 @@ IoResult<> AppliedState::load_checkpoint() {
     stored_record_bytes_ += round_up_to_block(record.size());
     return {};
   }));
-  for (auto row = rows.get_versions().lower_bound({make_client_key(0), 0});
-       row != rows.get_versions().end() && row->first.key.table == MetadataTable::kClients; ++row) {
-    track_restore_mark(row->first.key, row->second.value);
+  for (const auto& [version_key, row] : rows.get_versions()) {
+    RANGEFS_RETURN_IF_ERROR(check_table_is_known(version_key.key.table));
   }
   files.publish_decoded_maps();
   allocator.list_decoded_regions();
@@ -102,7 +101,6 @@ void AppliedState::erase_rows(const MetadataKey& key, LogPosition position) {
 void AppliedState::apply_operation(const Operation& operation, LogPosition position) {
   if (operation.changes_data()) return files.apply_operation(operation, position);
   if (operation.kind == OperationKind::kEraseRow) return erase_rows(operation.key, position);
-  track_restore_mark(operation.key, operation.bytes);
   const bool is_new = rows.preserve_version(operation.key, position, pins) == nullptr;
   rows.put_version({operation.key}, {position, std::string{operation.bytes}});
   if (operation.key.table == MetadataTable::kSnapshots && is_new) {
@@ -146,30 +144,13 @@ void AppliedState::update_counters() {
   counters.unused_bytes = allocator.get_unused_count() * kBlockSize;
 }
 
-void AppliedState::track_restore_mark(const MetadataKey& key, std::string_view value) {
-  if (decode_restore_mark(key, value)) restore_mark_keys_.insert(key);
-}
-
-IoResult<> AppliedState::publish_restore_marks() {
-  while (!restore_mark_keys_.empty() &&
-         rows.find_version(*restore_mark_keys_.begin(), kCurrentPosition) == nullptr) {
-    restore_mark_keys_.erase(restore_mark_keys_.begin());
-  }
-  const bool has_marks = !restore_mark_keys_.empty();
-  if (has_published_restore_marks_ == has_marks) return {};
-  return disk.set_has_restore_marks(has_marks).map(
-      [&] { has_published_restore_marks_ = has_marks; });
-}
-
 IoResult<> AppliedState::publish_changes() {
   allocator.set_may_grow(counters.may_grow_pool);
   archive.allocator.set_may_grow(counters.may_grow_pool);
   files.finish_edits();
   // The replaced blocks must count as unused before the file system counts the new ones.
   update_counters();
-  return files.publish_edits()
-      .and_then([&] { return archive.writer.flush_blocks(); })
-      .and_then([&] { return publish_restore_marks(); });
+  return files.publish_edits().and_then([&] { return archive.writer.flush_blocks(); });
 }
 
 FileId AppliedState::find_next_file(FileId file_id) const {

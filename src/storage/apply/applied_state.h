@@ -60,8 +60,6 @@ class AppliedState {
   /// Applies verified mutations, whose bytes must stay valid until `publish_changes`.
   void apply_mutations(std::string_view bytes, LogPosition max_position = kCurrentPosition);
   void apply_operation(const Operation& operation, LogPosition position);
-  /// Call for each row that is put into `rows` without `apply_operation`.
-  void track_restore_mark(const MetadataKey& key, std::string_view value);
   /// Writes the new blocks, after which readers see them. After a failure it can be called again.
   IoResult<> publish_changes();
 
@@ -146,10 +144,7 @@ class AppliedState {
   void erase_rows(const MetadataKey& key, LogPosition position);
   [[nodiscard]] uint64_t count_versions() const;
   void update_counters();
-  IoResult<> publish_restore_marks();
 
-  absl::btree_set<MetadataKey> restore_mark_keys_;  ///< May include erased rows.
-  std::optional<bool> has_published_restore_marks_;
   /// Of the records on the disk. 0 forces a full record.
   uint64_t stored_record_bytes_ = 0;
   uint64_t full_version_count_ = 0;  ///< In the last full record.

@@ -9,9 +9,8 @@ namespace rangefs {
 namespace {
 
 constexpr uint32_t kMagic = 0x52464d44;  // "RFMD"
-constexpr uint32_t kVersion = 3;
-/// The same format, while a file is partly restored.
-constexpr uint32_t kRestoreMarksVersion = 4;
+/// A new table needs no new version: see schema/tables.h.
+constexpr uint32_t kVersion = 5;
 /// Its records lack only their last section, so newer ones can follow them in one file.
 constexpr uint32_t kMinVersion = 2;
 constexpr size_t kRecordHeaderSize = 16;
@@ -29,11 +28,8 @@ std::string encode_header(const FileHeader& header) {
   return encode_xdr(header, compute_checksum(encode_value(header)));
 }
 
-tl::expected<void, int> write_header(int descriptor, uint64_t min_file_size,
-                                     bool has_restore_marks) {
-  return write_fully(descriptor, 0,
-                     encode_header({.version = has_restore_marks ? kRestoreMarksVersion : kVersion,
-                                    .min_file_size = min_file_size}));
+tl::expected<void, int> write_header(int descriptor, uint64_t min_file_size) {
+  return write_fully(descriptor, 0, encode_header({.min_file_size = min_file_size}));
 }
 
 tl::expected<void, int> sync_descriptor(int descriptor) {
@@ -75,7 +71,7 @@ IoResult<CheckpointFile::Tail> CheckpointFile::write_record(int descriptor,
   if (written) written = write_paced(descriptor, record_offset, record);
   if (written) written = write_fully(descriptor, record_offset + record.size(), padding);
   if (written) written = sync_descriptor(descriptor);
-  if (written) written = write_header(descriptor, next.offset, has_restore_marks_);
+  if (written) written = write_header(descriptor, next.offset);
   if (written) written = sync_descriptor(descriptor);
   if (!written) return make_system_error(written.error(), "write", path.native());
   return next;
@@ -108,13 +104,13 @@ IoResult<> CheckpointFile::read_records(Disk::RecordVisitor visitor) {
   if (header.magic != kMagic || bytes != encode_header(header)) {
     return make_io_error(IoErrorKind::kCorrupt, "the header of {} is damaged", path_.native());
   }
-  if (header.version < kMinVersion || header.version > kRestoreMarksVersion) {
+  if (header.version < kMinVersion || header.version > kVersion) {
     return make_io_error(IoErrorKind::kInvalid,
                          "the store has format version {}, but this program supports versions 1 "
                          "to {}",
-                         header.version, kRestoreMarksVersion);
+                         header.version, kVersion);
   }
-  has_restore_marks_ = header.version == kRestoreMarksVersion;
+  has_earlier_version_ = header.version < kVersion;
   if (file_size < header.min_file_size) {
     return make_io_error(IoErrorKind::kCorrupt, "{} is truncated: it has {} of {} bytes",
                          path_.native(), file_size, header.min_file_size);
@@ -147,15 +143,13 @@ IoResult<> CheckpointFile::append_record(std::string_view record) {
   });
 }
 
-IoResult<> CheckpointFile::set_has_restore_marks(bool has_marks) {
+IoResult<> CheckpointFile::raise_version() {
   const std::lock_guard lock{mutex_};
-  // A file without records gets its header with the first one.
-  if (has_marks != has_restore_marks_ && tail_.offset != Tail{}.offset) {
-    auto written = write_header(descriptor_.get(), tail_.offset, has_marks);
-    if (written) written = sync_descriptor(descriptor_.get());
-    if (!written) return make_system_error(written.error(), "write", path_.native());
-  }
-  has_restore_marks_ = has_marks;
+  auto written = has_earlier_version_ ? write_header(descriptor_.get(), tail_.offset)
+                                      : tl::expected<void, int>{};
+  // A killed process may have written the header without syncing it.
+  if (written) written = sync_descriptor(descriptor_.get());
+  if (!written) return make_system_error(written.error(), "write", path_.native());
   return {};
 }
 

@@ -24,7 +24,7 @@ class CheckpointFile {
   IoResult<> read_records(Disk::RecordVisitor visitor);
   IoResult<> append_record(std::string_view record);
   IoResult<> replace_records(std::string_view record);
-  IoResult<> set_has_restore_marks(bool has_marks);
+  IoResult<> raise_version();
 
  private:
   struct Tail {
@@ -41,7 +41,7 @@ class CheckpointFile {
   std::mutex mutex_;
   UniqueFd descriptor_;
   Tail tail_;
-  bool has_restore_marks_ = false;
+  bool has_earlier_version_ = false;
 };
 
 }  // namespace rangefs

@@ -201,9 +201,7 @@ class DataDirectory final : public Disk {
     RANGEFS_RETURN_IF_ERROR(checkpoints_.replace_records(record));
     return legacy_ && legacy_->has_table() ? legacy_->remove_table() : IoResult<>{};
   }
-  IoResult<> set_has_restore_marks(bool has_marks) override {
-    return checkpoints_.set_has_restore_marks(has_marks);
-  }
+  IoResult<> raise_format_version() override { return checkpoints_.raise_version(); }
   LegacyFiles* get_legacy_files() override { return legacy_.get(); }
 
  private:

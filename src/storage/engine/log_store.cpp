@@ -12,8 +12,7 @@ constexpr size_t kMaxEarlyCopySize = 64 << 10;
 
 LogPosition append_operations(LogWriter::Lock& lock, OperationWriter& operations,
                               const CallRecord* call) {
-  // A call record is the identity of a client row, so it is replicated but not backed up.
-  if (call != nullptr) operations.put_value(make_client_key(call->record_id), *call);
+  if (call != nullptr) operations.put_value(make_row_key<CallRecord>({call->record_id}), *call);
   return lock.is_primary() ? lock.append_mutation(operations.get_bytes()) : UINT64_MAX;
 }
 
@@ -107,7 +106,7 @@ IoResult<> LogStoreImpl::recover() {
                                size_t length) { reader_->load_range(file_id, offset, length); }});
   log_ = &pipeline_->get_log();
   reader_ = std::make_unique<DataReader>(state_.files, *applied_, pipeline_->get_repairer());
-  return pipeline_->start();
+  return pipeline_->start().map([&] { convert_legacy_records(); });
 }
 
 Timestamp LogStoreImpl::get_current_time() const {
@@ -228,75 +227,6 @@ StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offse
   if (!is_small) operations.write_data(file_id, offset, data);
   operations.put_metadata(*file);
   return append_operations(lock, operations, call);
-}
-
-RecoveryRecords LogStoreImpl::get_recovery_records() const {
-  const Lock lock{*log_};
-  RecoveryRecords records{state_.lease_seconds};
-  for (const auto& [record_id, client] : state_.clients) {
-    if (record_id >= CallRecord::kIdFlag) continue;
-    records.clients.push_back(
-        {record_id, client.identity, {client.file_ids.begin(), client.file_ids.end()}});
-  }
-  std::ranges::sort(records.clients, {}, &ClientRecord::record_id);
-  return records;
-}
-
-LogPosition LogStoreImpl::put_lease_seconds(uint32_t lease_seconds) {
-  Lock lock{*log_};
-  operations_.put_value(kLeaseSecondsKey, lease_seconds);
-  return commit_operations(lock);
-}
-
-LogPosition LogStoreImpl::put_client_record(uint64_t record_id, std::string_view identity) {
-  Lock lock{*log_};
-  operations_.put_row(make_client_key(record_id), identity);
-  return commit_operations(lock);
-}
-
-LogPosition LogStoreImpl::erase_client_record(uint64_t record_id) {
-  Lock lock{*log_};
-  operations_.erase_row(make_client_key(record_id));
-  return commit_operations(lock);
-}
-
-LogPosition LogStoreImpl::add_client_file(uint64_t record_id, FileId file_id) {
-  Lock lock{*log_};
-  if (!state_.clients.contains(record_id) || file_id == UINT64_MAX) return get_last_position();
-  operations_.put_row(make_client_file_key(record_id, file_id), {});
-  const LogPosition position = commit_operations(lock);
-  // The OPEN may first wait for a recall, during which the record becomes durable.
-  lock.request_sync();
-  return position;
-}
-
-LogPosition LogStoreImpl::remove_client_file(uint64_t record_id, FileId file_id) {
-  Lock lock{*log_};
-  if (!state_.clients.contains(record_id) || file_id == UINT64_MAX) return get_last_position();
-  operations_.erase_row(make_client_file_key(record_id, file_id));
-  return commit_operations(lock);
-}
-
-std::optional<CallRecord> LogStoreImpl::find_call_record(uint64_t record_id) const {
-  const Lock lock{*log_};
-  const auto row = state_.clients.find(record_id);
-  CallRecord call;
-  if (row == state_.clients.end() || !decode_value(row->second.identity, call)) return std::nullopt;
-  return call;
-}
-
-size_t LogStoreImpl::erase_call_records_before(int64_t time_seconds, size_t max_count) {
-  Lock lock{*log_};
-  size_t count = 0;
-  for (auto row = state_.clients.begin(); row != state_.clients.end() && count < max_count; ++row) {
-    if (row->first < CallRecord::kIdFlag) continue;
-    CallRecord call;
-    if (decode_value(row->second.identity, call) && call.time_seconds >= time_seconds) continue;
-    operations_.erase_row(make_client_key(row->first));
-    ++count;
-  }
-  if (count > 0) commit_operations(lock);
-  return count;
 }
 
 }  // namespace rangefs

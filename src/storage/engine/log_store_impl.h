@@ -40,19 +40,17 @@ class LogStoreImpl final : public LogStore {
   [[nodiscard]] bool has_ancestor(LogPosition position) const override {
     return log_->has_ancestor(position);
   }
-  [[nodiscard]] RecoveryRecords get_recovery_records() const override;
-  LogPosition put_lease_seconds(uint32_t lease_seconds) override;
-  LogPosition put_client_record(uint64_t record_id, std::string_view identity) override;
-  LogPosition erase_client_record(uint64_t record_id) override;
-  LogPosition add_client_file(uint64_t record_id, FileId file_id) override;
-  LogPosition remove_client_file(uint64_t record_id, FileId file_id) override;
-  [[nodiscard]] std::optional<CallRecord> find_call_record(uint64_t record_id) const override;
-  size_t erase_call_records_before(int64_t time_seconds, size_t max_count) override;
   StoreResult<LogPosition> deallocate_range(FileId file_id, DataExtent range,
                                             const CallRecord* call = nullptr) override;
   StoreResult<std::vector<DataExtent>> list_changed_ranges(FileId file_id, uint64_t since_change,
                                                            size_t max_count) override;
   [[nodiscard]] SpaceUsage get_space_usage() const override;
+
+  // record_calls.cpp
+  bool convert_legacy_records() override;
+  size_t erase_call_records_before(int64_t time_seconds, size_t max_count) override;
+  [[nodiscard]] uint32_t get_lease_seconds() const override;
+  LogPosition put_lease_seconds(uint32_t lease_seconds) override;
 
   // snapshot_calls.cpp
   StoreResult<NamedSnapshot> create_named_snapshot(std::string_view name) override;
@@ -155,6 +153,16 @@ class LogStoreImpl final : public LogStore {
 
  private:
   using Lock = LogWriter::Lock;
+
+  // record_calls.cpp
+  LogPosition put_encoded_row(const MetadataKey& key, std::string_view value,
+                              bool starts_sync) override;
+  LogPosition erase_encoded_row(const MetadataKey& key) override;
+  [[nodiscard]] std::optional<std::string> find_encoded_row(const MetadataKey& key) const override;
+  [[nodiscard]] EncodedRows list_encoded_rows(MetadataTable table,
+                                              bool are_children) const override;
+  /// Requires the log's lock.
+  [[nodiscard]] bool lacks_parent(const MetadataKey& key) const;
 
   IoResult<> initialize_disk();
   void report_damage(const DataDamage& damage, bool is_repaired) const;

@@ -82,9 +82,12 @@ StorePipeline::~StorePipeline() {
 IoResult<> StorePipeline::start() {
   RANGEFS_RETURN_IF_ERROR(log_.replay_log(applied_.header.anchor));
   const bool is_standalone = options_.role == StoreRole::kStandalone;
-  // From here on the log may get operations that format version 1 does not have.
-  if (applied_.counters.full_record_bytes == 0 && (is_standalone || options_.has_threads)) {
-    RANGEFS_RETURN_IF_ERROR(applied_.write_checkpoint());
+  // From here on the disk may get what no earlier format has. A store of format version 1 has no
+  // checkpoint file yet.
+  if (is_standalone || options_.has_threads) {
+    RANGEFS_RETURN_IF_ERROR(applied_.counters.full_record_bytes == 0
+                                ? applied_.write_checkpoint()
+                                : applied_.disk.raise_format_version());
   }
   checkpointer_.emplace(applied_, log_, space_, options_.has_threads);
   space_.refresh_space(/*is_between_batches=*/true);

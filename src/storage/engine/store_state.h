@@ -1,10 +1,7 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "storage/engine/file_index.h"
+#include "storage/engine/record_index.h"
 
 namespace rangefs {
 
@@ -13,11 +10,6 @@ namespace rangefs {
 ///
 /// `files` is thread-safe. The other members are guarded by the LogWriter's mutex.
 struct StoreState {
-  struct Client {
-    std::string identity;
-    absl::btree_set<FileId> file_ids;
-  };
-
   /// Fails with kCorrupt if the operation contradicts the state.
   IoResult<> apply_operation(const Operation& operation, LogPosition position);
   /// Null if there is none.
@@ -27,8 +19,7 @@ struct StoreState {
   std::array<uint8_t, 16> store_id{};  ///< Constant once the store is open.
   FileId next_file_id = kRootFileId + 1;
   uint32_t lease_seconds = 0;
-  /// Also the call records, one of which changes with most writes.
-  boost::unordered_flat_map<uint64_t, Client> clients;
+  RecordIndex records;
   absl::btree_map<LogPosition, NamedSnapshot> snapshots;
 };
 

@@ -248,6 +248,10 @@ IoResult<> LogWriter::promote(uint64_t epoch) {
 IoResult<LogPosition> LogWriter::append_batch(std::string_view bytes) {
   const LogCursor previous = get_last_cursor();
   const bool is_intact = verify_mutations(bytes, previous).has_value();
+  if (is_intact) {
+    RANGEFS_RETURN_IF_ERROR(
+        visit_mutations(bytes, [](const Operation&, LogPosition) { return IoResult<>{}; }));
+  }
   Lock lock{*this};
   if (is_halted()) return make_halt_error();
   if (is_primary_) return make_io_error(IoErrorKind::kInvalid, "the store is not a standby");

@@ -1,7 +1,9 @@
 #include "storage/checkpoint/recovery.h"
 #include "storage/log/log_file.h"
-#include "storage/restore_mark_row.h"
+#include "storage/migration/legacy_records.h"
 #include "storage/retention/version_archiver.h"
+#include "storage/schema/table_registry.h"
+#include "storage/schema/tables.h"
 #include "storage/snapshot/replica_format.h"
 
 namespace rangefs {
@@ -102,7 +104,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     const bool is_for_replica = chunk->magic == SnapshotChunk::kReplicaMagic;
     const Phase phase = is_for_replica ? Phase::kInstalling : Phase::kInstallingVersion1;
     if (chunk_count_++ == 0) RANGEFS_RETURN_IF_ERROR(begin_installation(phase));
-    if (phase != state_->header.phase || (is_for_replica && use_ != SnapshotUse::kReplica)) {
+    if (phase != state_->header.phase || is_for_replica != (use_ == SnapshotUse::kReplica)) {
       return make_io_error(IoErrorKind::kInvalid,
                            "snapshot chunk {} is of the wrong format version", chunk->index);
     }
@@ -190,17 +192,10 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     return disk_->create_log(anchor->log_bytes);
   }
 
-  void put_restore_record() {
-    std::vector<MetadataKey> keys;
-    for (const auto& [key, row] : state_->rows.get_versions()) {
-      if (FileMetadata file; key.key == make_file_key(key.key.id) &&
-                             decode_value(row.value, file) && file.type == FileType::kRegular) {
-        keys.push_back(make_client_file_key(1, file.file_id));
-      }
-    }
-    state_->apply_operation({OperationKind::kPutRow, make_client_key(1), 0, kRestoreRecordIdentity},
+  template <typename Row>
+  void put_row(RowKey key, const Row& row) {
+    state_->apply_operation({OperationKind::kPutRow, make_row_key<Row>(key), 0, encode_value(row)},
                             0);
-    for (const MetadataKey& key : keys) state_->apply_operation({OperationKind::kPutRow, key}, 0);
   }
 
   IoResult<> complete_installation(LogCursor cursor) {
@@ -213,7 +208,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     }
     if (use_ == SnapshotUse::kRestore) {
       cursor.position += (kMinSkippedEpochs + random_source_() % kMinSkippedEpochs) << kEpochShift;
-      put_restore_record();
+      put_row({1}, ClientRow{.state = ClientRow::State::kUnknownClients});
     }
     for (const auto& [file_id, range] : lost_ranges_) {
       state_->files.fill_blocks(file_id, range, BlockPointer::kLost, 0);
@@ -236,10 +231,10 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
   IoResult<> apply_operations(std::string_view operations) {
     return visit_operations(operations, [&](const Operation& operation) {
       const MetadataTable table = operation.key.table;
-      if (table != MetadataTable::kSnapshots &&
-          (use_ == SnapshotUse::kReplica || table != MetadataTable::kClients ||
-           decode_restore_mark(operation.key, operation.bytes))) {
+      if (table == MetadataTable::kSettings || table == MetadataTable::kFiles) {
         state_->apply_operation(operation, 0);
+      } else if (const auto file_id = decode_restore_mark(operation.key, operation.bytes)) {
+        put_row({*file_id}, RestoreMarkRow{});
       }
       return IoResult<>{};
     });
@@ -298,15 +293,8 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
       case Kind::kResetRows:
         reset_rows();
         return reader(state_->header.epochs);
-      case Kind::kPutRow: {
-        VersionKey key;
-        std::string value;
-        reader(key, position, value);
-        state_->track_restore_mark(key.key, value);
-        state_->rows.put_version(key, {position, std::move(value)});
-        if (key.key.table == MetadataTable::kSnapshots) state_->pins.snapshots.insert(key.key.id);
-        return true;
-      }
+      case Kind::kPutRow:
+        break;  // See `put_row_version`.
       case Kind::kBeginVersion: {
         std::optional<LogPosition> base_position;
         reader(file_id, position, base_position);
@@ -351,9 +339,26 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     return false;
   }
 
+  IoResult<> put_row_version(XdrReader& reader) {
+    VersionKey key;
+    LogPosition position = 0;
+    std::string value;
+    if (!reader(key, position, value)) return {};
+    RANGEFS_RETURN_IF_ERROR(check_table_is_known(key.key.table));
+    state_->rows.put_version(key, {position, std::move(value)});
+    if (key.key.table == MetadataTable::kSnapshots) state_->pins.snapshots.insert(key.key.id);
+    return {};
+  }
+
   IoResult<> apply_replica_operations(std::string_view operations) {
     for (XdrReader reader{operations}; !reader.get_remaining().empty();) {
-      if (!apply_replica_operation(reader.read_value<Kind>(), reader) || !reader.is_valid()) {
+      const auto kind = reader.read_value<Kind>();
+      if (kind == Kind::kPutRow && !version_position_) {
+        RANGEFS_RETURN_IF_ERROR(put_row_version(reader));
+      } else if (!apply_replica_operation(kind, reader)) {
+        reader.fail();
+      }
+      if (!reader.is_valid()) {
         return make_io_error(IoErrorKind::kCorrupt, "a snapshot operation is malformed");
       }
     }

@@ -10,10 +10,15 @@ using Kind = ReplicaOperationKind;
 constexpr size_t kChunkSize = size_t{1} << 20;
 constexpr uint64_t kBlocksPerStep = 256;
 
-/// Cuts the operations of a subclass into chunks.
-class ChunkedReader : public SnapshotReader {
+/// Every version of the rows, and the blocks that a replica lacks.
+class ReplicaReader final : public SnapshotReader {
  public:
-  IoResult<std::string> read_chunk() final {
+  ReplicaReader(AppliedState& state, Repairer& repairer, std::unique_ptr<CopyPlan> plan)
+      : state_(state), repairer_(repairer), plan_(std::move(plan)), file_ids_(plan_->list_files()) {
+    progress_.total_file_count = file_ids_.size();
+  }
+
+  IoResult<std::string> read_chunk() override {
     if (is_complete_) return std::string{};
     while (!is_complete_ && output_.get_size() < kChunkSize) {
       const auto has_more = copy_part();
@@ -21,91 +26,15 @@ class ChunkedReader : public SnapshotReader {
       is_complete_ = !*has_more;
     }
     XdrWriter writer;
-    writer(SnapshotChunk{magic_, chunk_count_++, is_complete_, cursor_, output_.get_bytes()});
+    writer(SnapshotChunk{SnapshotChunk::kReplicaMagic, chunk_count_++, is_complete_,
+                         plan_->get_view().get_cursor(), output_.get_bytes()});
     writer(compute_checksum(writer.get_bytes()));
     output_.truncate(0);
     progress_.byte_count += writer.get_size();
     return std::string{writer.get_bytes()};
   }
 
-  [[nodiscard]] SnapshotProgress get_progress() const final { return progress_; }
-
- protected:
-  ChunkedReader(uint32_t magic, LogCursor cursor) : magic_(magic), cursor_(cursor) {}
-
-  /// Appends to `output_`, and returns whether more remains.
-  virtual IoResult<bool> copy_part() = 0;
-
-  XdrWriter output_;
-  SnapshotProgress progress_;
-  std::string buffer_;
-
- private:
-  const uint32_t magic_;
-  const LogCursor cursor_;
-  uint64_t chunk_count_ = 0;
-  bool is_complete_ = false;
-};
-
-/// The current rows and data, for an empty receiver.
-class CurrentStateReader final : public ChunkedReader {
- public:
-  explicit CurrentStateReader(std::unique_ptr<PinnedView> view)
-      : ChunkedReader(SnapshotChunk::kMagic, view->get_cursor()), view_(std::move(view)) {}
-
- private:
-  void copy_row(const RowVersion& row) {
-    const MetadataKey& key = row.key.key;
-    if (!row.is_visible(view_->get_cursor().position) || key.table == MetadataTable::kSnapshots) {
-      return;
-    }
-    output_(Operation{OperationKind::kPutRow, key, 0, row.value});
-    if (key == make_file_key(key.id)) file_ids_.push_back(key.id);
-  }
-
-  IoResult<bool> copy_part() override {
-    if (!has_copied_rows_) {
-      const auto rows = view_->list_row_versions(row_key_, view_->get_cursor().position);
-      RANGEFS_RETURN_IF_ERROR(rows);
-      for (const RowVersion& row : *rows) copy_row(row);
-      has_copied_rows_ = rows->empty();
-      progress_.total_file_count = file_ids_.size();
-      return true;
-    }
-    if (progress_.copied_file_count == file_ids_.size()) return false;
-    const FileId file_id = file_ids_[progress_.copied_file_count];
-    if (extent_.length == 0) {
-      const auto extent = view_->find_data_extent(file_id, extent_.offset);
-      RANGEFS_RETURN_IF_ERROR(extent);
-      extent_ = *extent;
-      progress_.copied_file_count += extent_.length == 0;
-      return true;
-    }
-    buffer_.resize(std::min(extent_.length, kBlocksPerStep * kBlockSize));
-    RANGEFS_RETURN_IF_ERROR(view_->read_file_blocking(file_id, extent_.offset, buffer_));
-    output_(Operation{OperationKind::kWrite, make_file_key(file_id), extent_.offset, buffer_});
-    extent_ = {extent_.offset + buffer_.size(), extent_.length - buffer_.size()};
-    return true;
-  }
-
-  const std::unique_ptr<PinnedView> view_;
-  MetadataKey row_key_;
-  bool has_copied_rows_ = false;
-  std::vector<FileId> file_ids_;
-  DataExtent extent_;  ///< What remains of the current one.
-};
-
-/// Every version of the rows, and the blocks that a replica lacks.
-class ReplicaReader final : public ChunkedReader {
- public:
-  ReplicaReader(AppliedState& state, Repairer& repairer, std::unique_ptr<CopyPlan> plan)
-      : ChunkedReader(SnapshotChunk::kReplicaMagic, plan->get_view().get_cursor()),
-        state_(state),
-        repairer_(repairer),
-        plan_(std::move(plan)),
-        file_ids_(plan_->list_files()) {
-    progress_.total_file_count = file_ids_.size();
-  }
+  [[nodiscard]] SnapshotProgress get_progress() const override { return progress_; }
 
  private:
   enum class Phase : uint8_t { kDiscardFiles, kRows, kData };
@@ -115,7 +44,8 @@ class ReplicaReader final : public ChunkedReader {
     bool is_hole = false;
   };
 
-  IoResult<bool> copy_part() override {
+  /// Appends to `output_`, and returns whether more remains.
+  IoResult<bool> copy_part() {
     if (phase_ == Phase::kDiscardFiles) {
       RANGEFS_RETURN_IF_ERROR(discard_next_file());
     } else if (phase_ == Phase::kRows) {
@@ -260,6 +190,11 @@ class ReplicaReader final : public ChunkedReader {
   std::optional<CopyPlan::File> file_;
   size_t version_index_ = 0;
   uint64_t block_index_ = 0;
+  XdrWriter output_;
+  SnapshotProgress progress_;
+  std::string buffer_;
+  uint64_t chunk_count_ = 0;
+  bool is_complete_ = false;
 };
 
 }  // namespace
@@ -268,10 +203,6 @@ IoResult<std::unique_ptr<SnapshotReader>> create_snapshot_reader(AppliedState& s
                                                                  Repairer& repairer,
                                                                  std::string_view manifest) {
   std::unique_lock lock{state.mutex};
-  if (manifest.empty()) {
-    return std::make_unique<CurrentStateReader>(
-        std::make_unique<PinnedView>(state, repairer, std::nullopt));
-  }
   auto plan = std::make_unique<CopyPlan>(state, repairer);
   lock.unlock();
   RANGEFS_RETURN_IF_ERROR(plan->load_manifest(manifest));

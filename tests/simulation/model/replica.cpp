@@ -48,8 +48,9 @@ void ReplicaHost::save_disk_image() {
   if (store == nullptr || is_primary() || store->get_last_position() == 0) return;
   const auto image = std::make_shared<MemoryDisk>();
   const auto installer = SnapshotInstaller::create(image, store_.make_options(StoreRole::kStandby));
-  const auto reader = store->create_snapshot({});
-  RANGEFS_CHECK(installer && reader);
+  RANGEFS_CHECK(installer);
+  const auto reader = store->create_snapshot((*installer)->get_manifest());
+  RANGEFS_CHECK(reader);
   for (bool is_complete = false; !is_complete;) {
     const auto chunk = (*reader)->read_chunk();
     RANGEFS_CHECK(chunk || store->run_pending_tasks());

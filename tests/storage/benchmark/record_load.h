@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "storage/benchmark/measurement.h"
 #include "storage/log_store.h"
+#include "storage/schema/tables.h"
 
 namespace rangefs {
 
@@ -58,7 +59,7 @@ class RecordLoad {
       }
     }};
     run_open_loop(settings_.probe_rate, end_time_, [&](TimePoint time) {
-      store_.call_when_durable(store_.add_client_file(0, draw_record(settings_).file_id),
+      store_.call_when_durable(store_.put_row({0, draw_record(settings_).file_id}, ClientFileRow{}),
                                [this, time] { probes_.add_sample(time); });
     });
     request_thread.join();

@@ -52,8 +52,9 @@ void fill_store(const BenchmarkSettings& settings) {
          offset += data.size()) {
       write_blocking(*store, {file->metadata.file_id, offset}, data);
     }
-    if (index < 3000) store->put_client_record(index, "a client's identity of typical length");
-    store->add_client_file(index % 3000, index + 2);
+    if (index < 3000)
+      store->put_row({index}, ClientRow{.owner = "a client's identity of typical length"});
+    store->put_row({index % 3000, index + 2}, ClientFileRow{});
   }
   create_snapshots(*store, settings);
   RANGEFS_CHECK(store->write_checkpoint());
@@ -108,7 +109,7 @@ void measure_restart(const BenchmarkSettings& settings) {
   const uint64_t metadata_size = std::filesystem::file_size(settings.directory / "metadata");
   const TimePoint start_time = BootClock::now();
   const auto store = open_store(settings);
-  const size_t client_count = store->get_recovery_records().clients.size();
+  const size_t client_count = store->list_rows<ClientRow>().size();
   fmt::print("{} files, {} clients, {} MiB of log, {} MiB of metadata: open in {:.1f} ms\n",
              store->get_space_usage().file_count, client_count,
              store->get_statistics().log_used_bytes >> 20, metadata_size >> 20,

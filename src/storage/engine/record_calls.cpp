@@ -1,0 +1,93 @@
+#include <spdlog/spdlog.h>
+
+#include "base/check.h"
+#include "storage/engine/log_store_impl.h"
+
+namespace rangefs {
+
+uint32_t LogStoreImpl::get_lease_seconds() const {
+  const Lock lock{*log_};
+  return state_.lease_seconds;
+}
+
+LogPosition LogStoreImpl::put_lease_seconds(uint32_t lease_seconds) {
+  Lock lock{*log_};
+  operations_.put_value(kLeaseSecondsKey, lease_seconds);
+  return commit_operations(lock);
+}
+
+bool LogStoreImpl::lacks_parent(const MetadataKey& key) const {
+  return key.child_id != 0 && state_.records.find_value({key.table, key.id}) == nullptr;
+}
+
+LogPosition LogStoreImpl::put_encoded_row(const MetadataKey& key, std::string_view value,
+                                          bool starts_sync) {
+  Lock lock{*log_};
+  if (lacks_parent(key)) return get_last_position();
+  operations_.put_row(key, value);
+  const LogPosition position = commit_operations(lock);
+  if (starts_sync) lock.request_sync();
+  return position;
+}
+
+LogPosition LogStoreImpl::erase_encoded_row(const MetadataKey& key) {
+  Lock lock{*log_};
+  if (lacks_parent(key)) return get_last_position();
+  operations_.erase_row(key);
+  return commit_operations(lock);
+}
+
+std::optional<std::string> LogStoreImpl::find_encoded_row(const MetadataKey& key) const {
+  const Lock lock{*log_};
+  const std::string* value = state_.records.find_value(key);
+  return value != nullptr ? std::optional{*value} : std::nullopt;
+}
+
+EncodedRows LogStoreImpl::list_encoded_rows(MetadataTable table, bool are_children) const {
+  const Lock lock{*log_};
+  return state_.records.list_rows(table, are_children);
+}
+
+size_t LogStoreImpl::erase_call_records_before(int64_t time_seconds, size_t max_count) {
+  Lock lock{*log_};
+  size_t count = 0;
+  for (const auto& [record_id, record] : state_.records.get_table(CallRecord::kTable)) {
+    if (count == max_count) break;
+    if (XdrReader{record.value}.read_value<CallRecord>().time_seconds >= time_seconds) continue;
+    operations_.erase_row(make_row_key<CallRecord>({record_id}));
+    ++count;
+  }
+  if (count > 0) commit_operations(lock);
+  return count;
+}
+
+// A legacy record is erased after its rows are put, so a crash only repeats some of the puts.
+bool LogStoreImpl::convert_legacy_records() {
+  Lock lock{*log_};
+  std::vector<uint64_t> record_ids;
+  for (const auto& [id, record] : state_.records.get_table(MetadataTable::kLegacyRecords)) {
+    record_ids.push_back(id);
+  }
+  if (record_ids.empty() || !lock.is_primary()) return false;
+  std::ranges::sort(record_ids);
+  const size_t max_mutation_size = log_->get_file().get_max_write_size() / 2;
+  for (const uint64_t record_id : record_ids) {
+    std::vector<std::pair<MetadataKey, std::string>> rows;
+    state_.records.visit_converted_rows(
+        record_id,
+        [&](const MetadataKey& key, std::string_view value) { rows.emplace_back(key, value); });
+    for (const auto& [key, value] : rows) {
+      if (operations_.get_bytes().size() + value.size() > max_mutation_size) {
+        commit_operations(lock);
+      }
+      operations_.put_row(key, value);
+    }
+    operations_.erase_row({MetadataTable::kLegacyRecords, record_id});
+    commit_operations(lock);
+  }
+  spdlog::info("converted {} records of an earlier format in {}", record_ids.size(),
+               disk_->get_name());
+  return true;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,72 @@
+#include "storage/engine/record_index.h"
+
+#include "storage/schema/table_registry.h"
+
+namespace rangefs {
+
+bool RecordIndex::apply_operation(const Operation& operation) {
+  const MetadataKey& key = operation.key;
+  const bool is_put = operation.kind == OperationKind::kPutRow;
+  if (is_put && !is_valid_record(key, operation.bytes)) return false;
+  Table& table = tables_[key.table];
+  if (key.child_id == 0) {
+    if (is_put) {
+      table[key.id].value = operation.bytes;
+    } else {
+      table.erase(key.id);
+    }
+    return true;
+  }
+  const auto parent = table.find(key.id);
+  if (parent == table.end()) return false;
+  if (is_put) {
+    parent->second.children[key.child_id] = operation.bytes;
+  } else {
+    parent->second.children.erase(key.child_id);
+  }
+  return true;
+}
+
+const RecordIndex::Table& RecordIndex::get_table(MetadataTable table) const {
+  static const Table kEmptyTable;
+  const auto entry = tables_.find(table);
+  return entry != tables_.end() ? entry->second : kEmptyTable;
+}
+
+const std::string* RecordIndex::find_value(const MetadataKey& key) const {
+  const Table& table = get_table(key.table);
+  const auto record = table.find(key.id);
+  if (record == table.end()) return nullptr;
+  if (key.child_id == 0) return &record->second.value;
+  const auto child = record->second.children.find(key.child_id);
+  return child != record->second.children.end() ? &child->second : nullptr;
+}
+
+EncodedRows RecordIndex::list_rows(MetadataTable table, bool are_children) const {
+  EncodedRows rows;
+  for (const auto& [id, record] : get_table(table)) {
+    if (!are_children) {
+      rows.emplace(RowKey{id}, record.value);
+      continue;
+    }
+    for (const auto& [child_id, value] : record.children) rows.emplace(RowKey{id, child_id}, value);
+  }
+  for (const auto& [record_id, record] : get_table(MetadataTable::kLegacyRecords)) {
+    visit_converted_rows(record_id, [&](const MetadataKey& key, std::string_view value) {
+      if (key.table == table && (key.child_id != 0) == are_children) {
+        rows.emplace(RowKey{key.id, key.child_id}, value);
+      }
+    });
+  }
+  return rows;
+}
+
+void RecordIndex::visit_converted_rows(uint64_t record_id, ConvertedRowVisitor visitor) const {
+  const Record& record = get_table(MetadataTable::kLegacyRecords).at(record_id);
+  std::vector<uint64_t> child_ids;
+  child_ids.reserve(record.children.size());
+  for (const auto& [child_id, value] : record.children) child_ids.push_back(child_id);
+  convert_legacy_record(record_id, record.value, child_ids, visitor);
+}
+
+}  // namespace rangefs
