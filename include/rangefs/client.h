@@ -216,6 +216,15 @@ class Client {
                                     const Caller& caller = {});
   [[nodiscard]] Result<FileSystemUsage> get_usage(const Handle& handle, const Caller& caller = {});
 
+  /// `create_node`, `remove` and `rename` by path. Each is one call with its lookups: it fails with
+  /// kLockLost if the client loses a lock during those, even if the lost File is closed meanwhile.
+  [[nodiscard]] Result<Node> create_path(std::string_view path,
+                                         const NodeSpecification& specification,
+                                         const Caller& caller = {});
+  [[nodiscard]] Result<void> remove_path(std::string_view path, const Caller& caller = {});
+  [[nodiscard]] Result<void> rename_path(std::string_view source_path, std::string_view target_path,
+                                         const Caller& caller = {});
+
   /// Asynchronous forms.
   void lookup_async(const Handle& directory, std::string_view name, const Caller& caller,
                     Callback<Node> callback);
@@ -265,7 +274,6 @@ class Client {
   [[nodiscard]] uint64_t get_message_count() const;
 
  private:
-  friend class ChangeScope;
   friend class EventLoop;
 
   explicit Client(std::shared_ptr<Driver> driver) : driver_(std::move(driver)) {}

@@ -7,7 +7,6 @@
 #include <array>
 
 #include "c_api/call_support.h"
-#include "client/driver/change_scope.h"
 
 using namespace rangefs::c_api;
 using namespace rangefs::client;
@@ -77,25 +76,9 @@ ClientOptions convert_options(const char* addresses, const rangefs_client_option
   return converted;
 }
 
-struct EntryName {
-  Handle directory;
-  std::string name;
-};
-
-Result<Node> resolve_path(Client& client, const char* path) {
+std::string_view convert_path(const char* path) {
   require_argument(path != nullptr, "path is NULL");
-  return client.resolve_path(path);
-}
-
-Result<EntryName> resolve_parent(Client& client, const char* path) {
-  require_argument(path != nullptr, "path is NULL");
-  std::string_view text = path;
-  while (text.ends_with('/')) text.remove_suffix(1);
-  require_argument(!text.empty(), "path names the root directory");
-  const size_t name_start = text.rfind('/') + 1;
-  return client.resolve_path(text.substr(0, name_start)).map([&](const Node& parent) {
-    return EntryName{parent.handle, std::string{text.substr(name_start)}};
-  });
+  return path;
 }
 
 /// One allocation: the NULL-terminated array, then the strings that it points to.
@@ -172,7 +155,7 @@ rangefs_status rangefs_get_statistics(rangefs_client* client, rangefs_statistics
 rangefs_status rangefs_get_attributes(rangefs_client* client, const char* path,
                                       rangefs_attributes* attributes) {
   return run_call(client, [&] {
-    const auto node = resolve_path(*client->client, path);
+    const auto node = client->client->resolve_path(convert_path(path));
     if (!node) return report_error(node.error());
     const Attributes& found = node->attributes;
     constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
@@ -191,33 +174,21 @@ rangefs_status rangefs_get_attributes(rangefs_client* client, const char* path,
 
 rangefs_status rangefs_make_directory(rangefs_client* client, const char* path, uint32_t mode) {
   return run_call(client, [&] {
-    const ChangeScope scope{*client->client};
-    const auto entry = resolve_parent(*client->client, path);
-    if (!entry) return report_error(entry.error());
-    return report_result(client->client->create_node(
-        entry->directory, entry->name, {.type = FileType::kDirectory, .mode = convert_mode(mode)}));
+    return report_result(client->client->create_path(
+        convert_path(path), {.type = FileType::kDirectory, .mode = convert_mode(mode)}));
   });
 }
 
 rangefs_status rangefs_remove(rangefs_client* client, const char* path) {
-  return run_call(client, [&] {
-    const ChangeScope scope{*client->client};
-    const auto entry = resolve_parent(*client->client, path);
-    if (!entry) return report_error(entry.error());
-    return report_result(client->client->remove(entry->directory, entry->name));
-  });
+  return run_call(client,
+                  [&] { return report_result(client->client->remove_path(convert_path(path))); });
 }
 
 rangefs_status rangefs_rename(rangefs_client* client, const char* source_path,
                               const char* target_path) {
   return run_call(client, [&] {
-    const ChangeScope scope{*client->client};
-    const auto source = resolve_parent(*client->client, source_path);
-    if (!source) return report_error(source.error());
-    const auto target = resolve_parent(*client->client, target_path);
-    if (!target) return report_error(target.error());
     return report_result(
-        client->client->rename(source->directory, source->name, target->directory, target->name));
+        client->client->rename_path(convert_path(source_path), convert_path(target_path)));
   });
 }
 
@@ -225,7 +196,7 @@ rangefs_status rangefs_list_directory(rangefs_client* client, const char* path, 
   return run_call(client, [&] {
     require_argument(names != nullptr, "names is NULL");
     *names = nullptr;
-    const auto directory = resolve_path(*client->client, path);
+    const auto directory = client->client->resolve_path(convert_path(path));
     if (!directory) return report_error(directory.error());
     std::vector<std::string> entry_names;
     for (uint64_t cookie = 0;;) {

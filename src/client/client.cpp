@@ -10,12 +10,11 @@
 #include "client/core/namespace_requests.h"
 #include "client/core/open_request.h"
 #include "client/core/suspension.h"
-#include "client/driver/change_scope.h"
 #include "client/driver/deadlock_detector.h"
 #include "client/driver/default_mode.h"
 #include "client/driver/open_file.h"
 #include "client/driver/routed_call.h"
-#include "client/model/pending_changes.h"
+#include "client/fencing/mutation.h"
 #include "client/session/errors.h"
 
 namespace rangefs::client {
@@ -79,11 +78,14 @@ void start_on_handle(Driver& driver, const Handle& handle, Callback<T> callback,
 template <typename T, typename Start>
 Result<T> call_on_entry(Driver& driver, const Handle& directory, std::string_view name,
                         const Start& start) {
-  const auto start_unless_fenced = [&](CoreState& core, Callback<T> done) {
-    if (!ChangeScope::permits_change()) return done(tl::make_unexpected(make_fence_error()));
-    start(core, std::move(done));
-  };
-  return name_error(call_on_handle<T>(driver, directory, start_unless_fenced), name);
+  return name_error(call_on_handle<T>(driver, directory, start), name);
+}
+
+/// For a call whose mutation follows other steps.
+FenceStamp get_fence_stamp(Driver& driver) {
+  FenceStamp stamp;
+  driver.visit_cores([&](const CoreState& core) { stamp = get_write_fence(core).get_stamp(); });
+  return stamp;
 }
 
 void start_lookup(Driver& driver, TimePoint now, Result<Location> target, const Caller& caller,
@@ -116,14 +118,18 @@ void start_open(Driver& driver, TimePoint now, RequestId id, Result<Location> ta
     timeout = std::min(timeout, options.first_lock->timeout);
   }
   driver.referrals.apply_known_referrals(*target);
-  std::optional<FenceStamp> stamp;
+  FenceStamp stamp;
   driver.get_core(target->base.group_index).execute(now, [&](CoreState& core) {
-    stamp.emplace(*core.shared);
+    stamp = get_write_fence(core).get_stamp();
     // A first lock guards the change itself, and may be waiting for the unlock that it would delay.
-    if ((options.truncate || options.creation == Creation::kCreateNew) && !options.first_lock) {
-      callback = get_pending_changes(core).track_call(core, std::move(callback));
-    }
+    if ((!options.truncate && options.creation != Creation::kCreateNew) || options.first_lock)
+      return;
+    submit_mutation(core, {.kind = MutationKind::kEnclosingCall}, std::exchange(callback, nullptr),
+                    [&](const MutationToken& /*token*/, Callback<OpenReference> done) {
+                      callback = std::move(done);
+                    });
   });
+  if (!callback) return;  // The fence has refused the call.
   RoutedCall<OpenReference>::Attempt attempt =
       [id, options, stamp](CoreState& core, const Location& location, Timeout remaining,
                            Callback<OpenReference> done) {
@@ -189,6 +195,54 @@ RequestId open_target_async(const std::shared_ptr<Driver>& driver, Target target
 
 tl::unexpected<Error> make_cross_volume_error(std::string_view name) {
   return tl::make_unexpected(make_errno_error(EXDEV, std::string{name}));
+}
+
+struct Entry {
+  Handle directory;
+  std::string_view name;
+};
+
+Result<Entry> resolve_parent(Driver& driver, std::string_view path, const Caller& caller) {
+  while (path.ends_with('/')) path.remove_suffix(1);
+  if (path.empty()) {
+    return tl::make_unexpected(make_errno_error(EINVAL, "path names the root directory"));
+  }
+  const size_t name_start = path.rfind('/') + 1;
+  return lookup_target(driver, parse_path(path.substr(0, name_start)), caller)
+      .map([&](const Node& parent) {
+        return Entry{parent.handle, path.substr(name_start)};
+      });
+}
+
+Result<Node> create_entry(Driver& driver, const Entry& entry,
+                          const NodeSpecification& specification, const Caller& caller,
+                          std::optional<FenceStamp> stamp) {
+  const Result<NodeSpecification> resolved = resolve_node_mode(specification);
+  if (!resolved) return tl::make_unexpected(resolved.error());
+  return call_on_entry<Node>(driver, entry.directory, entry.name, [&](CoreState& core, auto done) {
+    create_node(core, entry.directory, std::string{entry.name}, *resolved, caller, std::move(done),
+                stamp);
+  });
+}
+
+Result<void> remove_entry(Driver& driver, const Entry& entry, const Caller& caller,
+                          std::optional<FenceStamp> stamp) {
+  return call_on_entry<void>(driver, entry.directory, entry.name, [&](CoreState& core, auto done) {
+    remove_entry(core, entry.directory, std::string{entry.name}, caller, std::move(done), {},
+                 stamp);
+  });
+}
+
+Result<void> rename_entry(Driver& driver, const Entry& source, const Entry& target,
+                          const Caller& caller, std::optional<FenceStamp> stamp) {
+  if (source.directory.group_index != target.directory.group_index) {
+    return make_cross_volume_error(source.name);
+  }
+  return call_on_entry<void>(
+      driver, source.directory, source.name, [&](CoreState& core, auto done) {
+        rename_entry(core, source.directory, std::string{source.name}, target.directory,
+                     std::string{target.name}, caller, std::move(done), {}, stamp);
+      });
 }
 
 }  // namespace
@@ -300,11 +354,7 @@ Result<DirectoryPage> Client::read_directory(const Handle& directory, uint64_t c
 
 Result<Node> Client::create_node(const Handle& directory, std::string_view name,
                                  const NodeSpecification& specification, const Caller& caller) {
-  const Result<NodeSpecification> resolved = resolve_node_mode(specification);
-  if (!resolved) return tl::make_unexpected(resolved.error());
-  return call_on_entry<Node>(*driver_, directory, name, [&](CoreState& core, auto done) {
-    client::create_node(core, directory, std::string{name}, *resolved, caller, std::move(done));
-  });
+  return create_entry(*driver_, {directory, name}, specification, caller, std::nullopt);
 }
 
 Result<std::string> Client::read_link(const Handle& link, const Caller& caller) {
@@ -322,23 +372,39 @@ Result<Node> Client::create_link(const Handle& file, const Handle& directory, st
 }
 
 Result<void> Client::remove(const Handle& directory, std::string_view name, const Caller& caller) {
-  return call_on_entry<void>(*driver_, directory, name, [&](CoreState& core, auto done) {
-    remove_entry(core, directory, std::string{name}, caller, std::move(done));
-  });
+  return remove_entry(*driver_, {directory, name}, caller, std::nullopt);
 }
 
 Result<void> Client::rename(const Handle& source_directory, std::string_view source_name,
                             const Handle& target_directory, std::string_view target_name,
                             const Caller& caller) {
-  if (source_directory.group_index != target_directory.group_index) {
-    return make_cross_volume_error(source_name);
-  }
+  return rename_entry(*driver_, {source_directory, source_name}, {target_directory, target_name},
+                      caller, std::nullopt);
+}
 
-  return call_on_entry<void>(
-      *driver_, source_directory, source_name, [&](CoreState& core, auto done) {
-        rename_entry(core, source_directory, std::string{source_name}, target_directory,
-                     std::string{target_name}, caller, std::move(done));
-      });
+Result<Node> Client::create_path(std::string_view path, const NodeSpecification& specification,
+                                 const Caller& caller) {
+  const FenceStamp stamp = get_fence_stamp(*driver_);
+  return resolve_parent(*driver_, path, caller).and_then([&](const Entry& entry) {
+    return create_entry(*driver_, entry, specification, caller, stamp);
+  });
+}
+
+Result<void> Client::remove_path(std::string_view path, const Caller& caller) {
+  const FenceStamp stamp = get_fence_stamp(*driver_);
+  return resolve_parent(*driver_, path, caller).and_then([&](const Entry& entry) {
+    return remove_entry(*driver_, entry, caller, stamp);
+  });
+}
+
+Result<void> Client::rename_path(std::string_view source_path, std::string_view target_path,
+                                 const Caller& caller) {
+  const FenceStamp stamp = get_fence_stamp(*driver_);
+  const Result<Entry> source = resolve_parent(*driver_, source_path, caller);
+  if (!source) return tl::make_unexpected(source.error());
+  return resolve_parent(*driver_, target_path, caller).and_then([&](const Entry& target) {
+    return rename_entry(*driver_, *source, target, caller, stamp);
+  });
 }
 
 Result<FileSystemUsage> Client::get_usage(const Handle& handle, const Caller& caller) {

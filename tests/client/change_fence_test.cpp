@@ -1,11 +1,30 @@
 // Every call that changes the file system without an open file, against each end of its lock.
 
 #include "client/client_fixture.h"
-#include "client/driver/change_scope.h"
+#include "client/fencing/mutation.h"
 #include "support/tcp_proxy.h"
+#include "wire/change_types.h"
+#include "wire/sparse_types.h"
 
 namespace rangefs::client {
 namespace {
+
+template <typename Args>
+constexpr bool kNeedsToken = !requires(CallBuilder builder, Args args) {
+  builder.add_operations(args);
+};
+
+struct UnlistedArgs {
+  static constexpr nfs::Op kOp = nfs::Op::kOpenAttr;
+};
+
+static_assert(kNeedsToken<nfs::WriteArgs> && kNeedsToken<nfs::AppendArgs> &&
+              kNeedsToken<nfs::AppendPartArgs> && kNeedsToken<nfs::SetAttrArgs> &&
+              kNeedsToken<nfs::AllocateArgs> && kNeedsToken<nfs::DeallocateArgs> &&
+              kNeedsToken<nfs::CreateArgs> && kNeedsToken<nfs::LinkArgs> &&
+              kNeedsToken<nfs::RemoveArgs> && kNeedsToken<nfs::RenameArgs>);
+static_assert(kNeedsToken<UnlistedArgs> && !kNeedsToken<nfs::ReadArgs>);
+static_assert(!std::is_default_constructible_v<MutationToken>);
 
 struct Change {
   const char* name;
@@ -74,7 +93,12 @@ class LostLockTest : public ClientFixture {
   }
 
   TcpProxy proxy_{server_.get_address()};
-  Client& holder_ = connect_client({.addresses = {proxy_.get_address()}});
+  std::atomic<bool> closes_guard_at_loss_ = false;
+  Client& holder_ =
+      connect_client({.addresses = {proxy_.get_address()}, .on_event = [this](const Event& event) {
+                        if (event.type == EventType::kLocksLost && closes_guard_at_loss_)
+                          guard_.close_async({});
+                      }});
   Client& successor_ = connect_client({.use_delegations = false});
   Handle root_ = get_value(holder_.resolve_path("/")).handle;
   Handle data_;
@@ -144,11 +168,18 @@ TEST_F(LostLockTest, FileThatIsOpenedAfterTheLossIsWritableOnceTheLostFileIsClos
 }
 
 TEST_F(LostLockTest, CallOfSeveralStepsStaysFencedAfterTheLostFileIsClosed) {
-  const ChangeScope scope{holder_};
+  closes_guard_at_loss_ = true;
   proxy_.hold_traffic();
+  std::promise<void> started;
+  auto removal = std::async(std::launch::async, [&] {
+    started.set_value();
+    return holder_.remove_path("data");
+  });
+  started.get_future().wait();
   revoke_holder();
-  guard_ = {};
-  EXPECT_EQ(get_error_code(holder_.remove(root_, "data")), ErrorCode::kLockLost);
+  EXPECT_EQ(get_error_code(removal.get()), ErrorCode::kLockLost);
+  EXPECT_TRUE(is_unchanged());
+  EXPECT_TRUE(wait_until([&] { return holder_.remove_path("data").has_value(); }));
 }
 
 using CallOrderTest = ClientFixture;

@@ -15,7 +15,7 @@ using nfs::Status;
 /// Has two operations, and reads the results of the first `read_count`.
 class TwoOperationRequest final : public Request {
  public:
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     builder.add_operations(nfs::PutRootFhArgs{}, nfs::PutRootFhArgs{});
     return true;
   }
@@ -33,7 +33,7 @@ class TwoOperationRequest final : public Request {
 class CombinedRequestsTest : public testing::Test, public CoreEffects {
  protected:
   CombinedRequestsTest() {
-    nfs::CompoundBuilder builder;
+    CallBuilder builder;
     for (auto& request : requests_) {
       combined_.encode_request(request = std::make_shared<TwoOperationRequest>(), builder);
     }

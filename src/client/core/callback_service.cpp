@@ -5,8 +5,8 @@
 #include "client/delegation/handoff.h"
 #include "client/delegation/range_delegation.h"
 #include "client/delegation/upgrade.h"
+#include "client/fencing/write_fence.h"
 #include "client/locking/lock_operation.h"
-#include "client/model/pending_changes.h"
 #include "wire/admin_types.h"
 
 namespace rangefs::client {
@@ -88,7 +88,7 @@ class CallbackCompound {
     if (op == CallbackOp::kRevokeProcess && core_.options.may_revoke_processes) {
       nfs::CallbackRevokeProcessArgs args;
       if (!reader_(args)) return Status::kBadXdr;
-      get_pending_changes(core_).widen_guards(args.process_id);
+      get_write_fence(core_).widen_guards(args.process_id);
       core_.effects.revoke_process(args.process_id);
       return Status::kOk;
     }

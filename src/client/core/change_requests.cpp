@@ -21,7 +21,7 @@ class ListRequest final : public Request {
     core_.session.submit(shared_from_this());
   }
 
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     if (core_.final_error) handle_failure(*core_.final_error);
     if (!core_.session.has_feature(nfs::kFeatureChangeReports)) finish_call(ChangedFiles{});
     if (!callback_) return false;
@@ -92,13 +92,13 @@ void list_changed_files(CoreState& core, Timeout timeout, Callback<ChangedFiles>
 
 void acknowledge_changes(CoreState& core, uint64_t serial, Callback<void> callback) {
   const auto encode = [&core, serial, epoch = core.session.get_change_notices().listed_epoch](
-                          nfs::CompoundBuilder& builder) {
+                          CallBuilder& builder) {
     builder.add_operations(
         nfs::AcknowledgeChangesArgs{epoch == core.session.get_epoch() ? serial : 0});
   };
   const auto decode = [](Reply& /*reply*/) { return Result<void>{}; };
-  submit_request<void>(core, nullptr, Effect::kReadOnly, encode, decode, std::move(callback))
-      .priority = Priority::kUrgent;
+  submit_query<void>(core, nullptr, encode, decode, std::move(callback)).priority =
+      Priority::kUrgent;
 }
 
 void watch_data(CoreState& core, const OpenReference& open, Callback<void> callback) {
@@ -106,9 +106,9 @@ void watch_data(CoreState& core, const OpenReference& open, Callback<void> callb
       !usable || !core.session.get_change_notices().is_supported) {
     return callback(std::move(usable));
   }
-  auto& request = submit_request<void>(
-      core, open->credentials, Effect::kReadOnly,
-      [&core, open](nfs::CompoundBuilder& builder) {
+  auto& request = submit_query<void>(
+      core, open->credentials,
+      [&core, open](CallBuilder& builder) {
         builder.add_operations(nfs::PutFhArgs{open->file->handle});
         // After a failover to an older server, a second PUTFH gives a result of the same form.
         if (core.session.has_feature(nfs::kFeatureChangeReports)) {

@@ -8,9 +8,9 @@
 #include "client/core/recovery.h"
 #include "client/data/read_requests.h"
 #include "client/data/write_requests.h"
+#include "client/fencing/write_fence.h"
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
-#include "client/model/pending_changes.h"
 
 namespace rangefs::client {
 namespace {
@@ -26,7 +26,7 @@ struct Core final : CoreState {
   void forget_server_state() override { client::forget_server_state(*this); }
   void start_reclaim() override { client::start_reclaim(*this); }
   [[nodiscard]] bool may_release_state() const override {
-    return !get_pending_changes(*this).has_abandoned_change(*this, true);
+    return !get_write_fence(*this).has_abandoned_mutation(*this, true);
   }
   void release_dead_client(DeathProof proof) override {
     client::release_dead_client(*this, std::move(proof));

@@ -28,7 +28,7 @@ class ReleaseRequest final : public Request {
     }
   }
 
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     const DeathProof& proof = release_->proof;
     if (release_->cores.size() > 1 ||
         (proof.group_indexes && core_.session.has_feature(nfs::kFeatureDeathFence))) {

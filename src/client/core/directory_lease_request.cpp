@@ -38,9 +38,9 @@ void lookup_and_lease(CoreState& core, Location location, RecallCursor cursor, c
                       Callback<LeasedNode> callback) {
   const auto attempt = std::make_shared<Attempt>();
   const size_t component_count = location.components.size();
-  submit_request<LeasedNode>(
-      core, core.session.encode_credentials(caller), Effect::kReadOnly,
-      [=, &core, location = std::move(location)](nfs::CompoundBuilder& builder) {
+  submit_query<LeasedNode>(
+      core, core.session.encode_credentials(caller),
+      [=, &core, location = std::move(location)](CallBuilder& builder) {
         *attempt = {core.session.has_feature(nfs::kFeatureDirectoryCaches), core.now};
         encode_location(builder, location, component_count);
         if (attempt->has_lease_request) {

@@ -7,9 +7,9 @@
 #include "client/delegation/lock_changes.h"
 #include "client/delegation/range_delegation.h"
 #include "client/delegation/upgrade.h"
+#include "client/fencing/write_fence.h"
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
-#include "client/model/pending_changes.h"
 #include "client/session/errors.h"
 
 namespace rangefs::client {
@@ -30,7 +30,7 @@ class CloseRequest : public Request {
     }
   }
 
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     if (file_->open_epoch != core_.session.get_epoch()) {
       finish({});
       return false;
@@ -104,7 +104,7 @@ bool must_commit_for_close(CoreState& core, FileState& file) {
   if (file.has_committed_for_close) return false;
   const bool has_had_locks = file.locks.get_local_grant_count() > 0 || file.has_had_server_locks;
   return (has_had_locks && has_unstable_writes(core)) ||
-         get_pending_changes(core).has_guarded_change({&core, file.shared_from_this()});
+         get_write_fence(core).has_guarded_mutation({&core, file.shared_from_this()});
 }
 
 /// Counts a close. Returns true if it is one of many, and need not wait for the server.
@@ -133,7 +133,7 @@ void close_unused_file(CoreState& core, FileState& file) {
   if (must_commit_for_close(core, file)) {
     file.has_committed_for_close = true;
     const FileReference reference = file.shared_from_this();
-    return get_pending_changes(core).call_after_guarded_changes(
+    return get_write_fence(core).call_after_guarded_mutations(
         {&core, reference}, [&core, pin = FilePin{core, reference}] {
           call_when_writes_stable(core, [pin = pin]() mutable { pin.release(); });
         });
@@ -169,7 +169,7 @@ void end_lost_file(CoreState& core, FileState& file, nfs::Status status) {
   const size_t lock_count = file.locks.take_contents().table.get_lock_count();
   file.holds_fence =
       !core.options.serves_other_processes && (lock_count > 0 || !file.uncommitted.extents.empty());
-  if (file.holds_fence) core.shared->fence_reference_count += file.open_count;
+  if (file.holds_fence) get_write_fence(core).add_holders(file.open_count);
   file.is_lost = true;
   core.statistics.lost_lock_count += lock_count;
   core.effects.report_event({.type = EventType::kLocksLost,
@@ -183,9 +183,8 @@ void end_lost_file(CoreState& core, FileState& file, nfs::Status status) {
 
 /// `losing_core` has lost a lock or a write.
 void fence_client(CoreState& losing_core, nfs::Status status) {
-  ++losing_core.shared->loss_count;
   // First, so that no core sends a CLOSE before another one has been fenced.
-  get_pending_changes(losing_core).abandon_changes(nullptr);
+  get_write_fence(losing_core).record_loss();
   for (CoreState* core : losing_core.shared->cores) {
     core->execute(losing_core.now, [&](CoreState& fenced) {
       for (const FileReference& file : fenced.list_files()) end_lost_file(fenced, *file, status);
@@ -235,7 +234,7 @@ void close_open(CoreState& core, const OpenReference& open, Callback<void> callb
   FileState& file = *open->file;
   const Result<void> usable = check_open(core, *open);
   if (open->is_closed.exchange(true)) return callback(usable);
-  if (file.holds_fence && !core.final_error) --core.shared->fence_reference_count;
+  if (file.holds_fence && !core.final_error) get_write_fence(core).remove_holder();
   if (!usable) return callback(usable);
   --file.open_count;
   if ((open->share_access & nfs::kShareRead) != 0) --file.reader_count;
@@ -283,7 +282,7 @@ void retire_file(CoreState& core, FileState& file, const Error& error) {
   core.statistics.local_lock_count += file.locks.get_local_grant_count();
   core.statistics.cached_read_count += file.locks.get_cached_read_count();
   core.files.erase(file.handle);
-  get_pending_changes(core).abandon_changes(&file);
+  get_write_fence(core).abandon_mutations(file);
   fail_lock_operations(file, error);
   discard_uncommitted_writes(core, file);
   complete_closes(file, tl::make_unexpected(error));

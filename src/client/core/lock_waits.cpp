@@ -43,8 +43,7 @@ void submit_detection_request(CoreState& core, const EncodedCredentials& credent
                               typename SimpleRequest<T>::Encoder encoder,
                               typename SimpleRequest<T>::Decoder decoder, Callback<T> callback) {
   if (!core.session.has_feature(nfs::kFeatureProcesses)) return callback(T{});
-  submit_request<T>(core, credentials, Effect::kReadOnly, std::move(encoder), std::move(decoder),
-                    std::move(callback))
+  submit_query<T>(core, credentials, std::move(encoder), std::move(decoder), std::move(callback))
       .set_interruption(RequestId{}, kDetectionTimeout);
 }
 
@@ -80,7 +79,7 @@ void list_blockers(CoreState& core, const LockWait& wait,
   if (!operation) return callback(Names{});
   const HeldLock& lock = operation->get_lock();
   const OpenInstance& open = *operation->get_open();
-  const auto encoder = [handle = wait.file.bytes, lock](nfs::CompoundBuilder& builder) {
+  const auto encoder = [handle = wait.file.bytes, lock](CallBuilder& builder) {
     builder.add_operations(nfs::PutFhArgs{handle},
                            nfs::ListBlockersArgs{lock.range.first, lock.range.get_length(),
                                                  lock.kind == LockKind::kExclusive});
@@ -107,9 +106,7 @@ void report_waits(CoreState& core, nfs::ReportWaitsArgs report,
   };
   submit_detection_request<std::optional<uint32_t>>(
       core, nullptr,
-      [report = std::move(report)](nfs::CompoundBuilder& builder) {
-        builder.add_operations(report);
-      },
+      [report = std::move(report)](CallBuilder& builder) { builder.add_operations(report); },
       decoder, std::move(callback));
 }
 

@@ -5,7 +5,6 @@
 #include "client/core/attribute_conversion.h"
 #include "client/core/file_lifecycle.h"
 #include "client/core/simple_request.h"
-#include "client/model/pending_changes.h"
 #include "wire/name_types.h"
 #include "wire/volume_types.h"
 
@@ -13,7 +12,6 @@ namespace rangefs::client {
 namespace {
 
 using nfs::Attr;
-using nfs::CompoundBuilder;
 using nfs::PutFhArgs;
 using nfs::Status;
 
@@ -35,11 +33,9 @@ void submit_getattr(CoreState& core, const std::string& handle,
       file->cache.get_attributes()->namespace_version == core.namespace_version) {
     return callback(file->cache.get_attributes()->attributes);
   }
-  auto& request = submit_request<Attributes>(
-      core, credentials, Effect::kReadOnly,
-      [handle](CompoundBuilder& builder) {
-        builder.add_operations(PutFhArgs{handle}, make_getattr());
-      },
+  auto& request = submit_query<Attributes>(
+      core, credentials,
+      [handle](CallBuilder& builder) { builder.add_operations(PutFhArgs{handle}, make_getattr()); },
       [&core, file, namespace_version = core.namespace_version,
        cache_version = file != nullptr ? file->cache.get_version() : 0](Reply& reply) {
         reply.skip_results(1);
@@ -66,28 +62,11 @@ void recover_node(CoreState& core, Node node, const EncodedCredentials& credenti
                  });
 }
 
-/// Like `submit_request`. A change has the `stamp` of its call, unless an open file tracks it.
-template <typename T>
-SimpleRequest<T>& submit_change(CoreState& core, const EncodedCredentials& credentials,
-                                Effect effect, std::optional<FenceStamp> stamp, auto encoder,
-                                auto decoder, Callback<T> callback) {
-  const auto submit = [&](Callback<T> done) -> SimpleRequest<T>& {
-    return submit_request<T>(core, credentials, effect, std::move(encoder), std::move(decoder),
-                             std::move(done));
-  };
-  if (!stamp) return submit(std::move(callback));
-  return get_pending_changes(core).track_request(core, *stamp, std::move(callback), submit);
-}
-
 /// `open` may be null; a size change then needs write permission instead of write access.
-void submit_setattr(CoreState& core, const std::string& handle, const OpenReference& open,
-                    const AttributeChanges& changes, const EncodedCredentials& credentials,
-                    Callback<Attributes> callback, const Request* parent = nullptr) {
-  std::optional<FenceStamp> stamp;
-  if (!open) {
-    stamp.emplace(*core.shared);
-    callback = get_pending_changes(core).track_call(core, std::move(callback));
-  }
+void submit_setattr(CoreState& core, const MutationToken& token, const std::string& handle,
+                    const OpenReference& open, const AttributeChanges& changes,
+                    const EncodedCredentials& credentials, Callback<Attributes> callback,
+                    const Request* parent = nullptr) {
   FileState* file = core.find_file(handle);
   FilePin pin = file != nullptr ? FilePin{core, file->shared_from_this()} : FilePin{};
   const Range changed_range = changes.size ? Range{*changes.size} : Range{0, 0};
@@ -101,7 +80,7 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
     if (changes.size) callback = keep_writes_stable(*file, std::move(callback));
   }
   auto submit = [&core, handle, open, credentials, pin, values = AttributeValues{changes},
-                 size = changes.size, changed_range, parent, stamp, may_send = changes.may_send,
+                 size = changes.size, changed_range, parent, token, may_send = changes.may_send,
                  callback = std::move(callback)]() mutable {
     const uint64_t write_serial = pin.get() != nullptr ? pin->uncommitted.last_serial : 0;
     const auto invalidate_cache = [&core, handle, changed_range] {
@@ -110,11 +89,12 @@ void submit_setattr(CoreState& core, const std::string& handle, const OpenRefere
       changed_file->cache.invalidate_range(changed_range.offset, changed_range.length);
     };
     auto& request = submit_change<Attributes>(
-        core, credentials, Effect::kModifies, stamp,
-        [handle, open, values](CompoundBuilder& builder) {
+        core, token, credentials,
+        [handle, open, values](CallBuilder& builder, const MutationToken& permission) {
           const nfs::Stateid stateid = open ? open->file->open_stateid : nfs::kAnonymousStateid;
-          builder.add_operations(PutFhArgs{handle}, nfs::SetAttrArgs{stateid, values.get_view()},
-                                 make_getattr());
+          builder.add_operations(PutFhArgs{handle});
+          permission.add_operation(builder, nfs::SetAttrArgs{stateid, values.get_view()});
+          builder.add_operations(make_getattr());
         },
         [&core, invalidate_cache, file = pin.get(), write_serial](Reply& reply) {
           invalidate_cache();
@@ -184,41 +164,56 @@ uint32_t encode_name_flags(const NameOptions& options) {
          (options.no_wait ? nfs::kNameNoFileWait : 0) | (options.dry_run ? nfs::kNameDryRun : 0);
 }
 
-/// Like `submit_request`, for a LINK, REMOVE or RENAME.
+/// Submits a LINK, REMOVE or RENAME, and calls `configure(request)`. `encoder(builder, add_change)`
+/// passes the arguments of that operation to `add_change`.
 template <typename T>
-SimpleRequest<T>& submit_name_change(CoreState& core, const Caller& caller,
-                                     const NameOptions& options, auto encoder, auto decoder,
-                                     Callback<T> callback) {
+void submit_name_change(CoreState& core, const Caller& caller, const NameOptions& options,
+                        std::optional<FenceStamp> stamp, auto encoder, auto decoder,
+                        const auto& configure, Callback<T> callback) {
   const uint32_t flags = encode_name_flags(options);
   const bool requires_flags = options.no_replace || options.dry_run;
   const uint64_t directory_id = options.expected_directory_id;
   // Shared with the decoder, because a new session can have other features.
   const auto has_sent_flags = std::make_shared<bool>();
   const auto has_sent_directory = std::make_shared<bool>();
-  auto& request = submit_change<T>(
-      core, core.session.encode_credentials(caller),
-      options.dry_run ? Effect::kReadOnly : Effect::kModifies,
-      options.dry_run ? std::nullopt : std::optional{FenceStamp{*core.shared}},
-      [=, &core](CompoundBuilder& builder) {
-        *has_sent_directory =
-            directory_id != 0 && core.session.has_feature(nfs::kFeatureExpectedDirectory);
-        if (*has_sent_directory) builder.add_operations(nfs::ExpectDirectoryArgs{directory_id});
-        *has_sent_flags = flags != 0 && core.session.has_feature(nfs::kFeatureNameFlags);
-        if (*has_sent_flags) builder.add_operations(nfs::SetNameFlagsArgs{flags});
-        if (*has_sent_flags || !requires_flags) encoder(builder);
-      },
-      [=](Reply& reply) -> Result<T> {
-        if (*has_sent_directory) reply.skip_results(1);
-        if (*has_sent_flags) reply.skip_results(1);
-        if (*has_sent_flags || !requires_flags) return decoder(reply);
-        if (options.dry_run) return {};
-        return tl::make_unexpected(make_errno_error(EINVAL, "the server lacks no_replace"));
-      },
-      std::move(callback));
-  if (options.dry_run) request.stop_token = options.dry_run_stop_token;
-  request.may_send = options.may_send;
-  request.may_wait = !options.no_wait || !core.session.has_feature(nfs::kFeatureNameFlags);
-  return request;
+  const auto encode = [=, &core](CallBuilder& builder, const auto& add_change) {
+    *has_sent_directory =
+        directory_id != 0 && core.session.has_feature(nfs::kFeatureExpectedDirectory);
+    if (*has_sent_directory) builder.add_operations(nfs::ExpectDirectoryArgs{directory_id});
+    *has_sent_flags = flags != 0 && core.session.has_feature(nfs::kFeatureNameFlags);
+    if (*has_sent_flags) builder.add_operations(nfs::SetNameFlagsArgs{flags});
+    if (*has_sent_flags || !requires_flags) encoder(builder, add_change);
+  };
+  const auto decode = [=, is_dry_run = options.dry_run](Reply& reply) -> Result<T> {
+    if (*has_sent_directory) reply.skip_results(1);
+    if (*has_sent_flags) reply.skip_results(1);
+    if (*has_sent_flags || !requires_flags) return decoder(reply);
+    if (is_dry_run) return {};
+    return tl::make_unexpected(make_errno_error(EINVAL, "the server lacks no_replace"));
+  };
+  const auto apply_options = [&](SimpleRequest<T>& request) {
+    if (options.dry_run) request.stop_token = options.dry_run_stop_token;
+    request.may_send = options.may_send;
+    request.may_wait = !options.no_wait || !core.session.has_feature(nfs::kFeatureNameFlags);
+    configure(request);
+  };
+  const EncodedCredentials credentials = core.session.encode_credentials(caller);
+  if (options.dry_run) {
+    const auto encode_dry_run = [encode](CallBuilder& builder) {
+      encode(builder,
+             [&](const auto& args) { builder.add_exempt_operation(Exemption::kDryRun, args); });
+    };
+    return apply_options(
+        submit_query<T>(core, credentials, encode_dry_run, decode, std::move(callback)));
+  }
+  const auto encode_change = [encode](CallBuilder& builder, const MutationToken& token) {
+    encode(builder, [&](const auto& args) { token.add_operation(builder, args); });
+  };
+  submit_mutation(core, {.stamp = stamp}, std::move(callback),
+                  [&](const MutationToken& token, Callback<T> done) {
+                    apply_options(submit_change<T>(core, token, credentials, encode_change, decode,
+                                                   std::move(done)));
+                  });
 }
 
 }  // namespace
@@ -230,7 +225,7 @@ Node take_node(const CoreState& core, Reply& reply) {
   return node;
 }
 
-void encode_location(CompoundBuilder& builder, const Location& location, size_t component_count) {
+void encode_location(CallBuilder& builder, const Location& location, size_t component_count) {
   if (location.base.bytes.empty()) {
     builder.add_operations(nfs::PutRootFhArgs{});
   } else {
@@ -249,9 +244,9 @@ void find_referral(CoreState& core, RequestId id, Timeout timeout, Location loca
                    const Caller& caller, Callback<Referral> callback) {
   const size_t component_count = location.components.size();
   // GETATTR with fs_locations succeeds in an absent file system, and the next operation fails.
-  submit_request<Referral>(
-      core, core.session.encode_credentials(caller), Effect::kReadOnly,
-      [location = std::move(location)](CompoundBuilder& builder) {
+  submit_query<Referral>(
+      core, core.session.encode_credentials(caller),
+      [location = std::move(location)](CallBuilder& builder) {
         encode_location(builder, location, 0);
         for (const std::string& name : location.components) {
           builder.add_operations(nfs::LookupArgs{name}, nfs::GetAttrArgs{{Attr::kFsLocations}},
@@ -290,9 +285,9 @@ void find_referral(CoreState& core, RequestId id, Timeout timeout, Location loca
 void lookup_node(CoreState& core, Location location, const Caller& caller,
                  Callback<Node> callback) {
   const size_t component_count = location.components.size();
-  submit_request<Node>(
-      core, core.session.encode_credentials(caller), Effect::kReadOnly,
-      [location = std::move(location)](CompoundBuilder& builder) {
+  submit_query<Node>(
+      core, core.session.encode_credentials(caller),
+      [location = std::move(location)](CallBuilder& builder) {
         encode_location(builder, location, location.components.size());
         builder.add_operations(nfs::GetFhArgs{}, make_getattr());
       },
@@ -318,22 +313,24 @@ void get_attributes(CoreState& core, const OpenReference& open, Callback<Attribu
 
 void set_attributes(CoreState& core, const Handle& handle, const AttributeChanges& changes,
                     const Caller& caller, Callback<Attributes> callback) {
-  submit_setattr(core, handle.bytes, nullptr, changes, core.session.encode_credentials(caller),
-                 std::move(callback));
+  submit_mutation(core, {}, std::move(callback),
+                  [&](const MutationToken& token, Callback<Attributes> done) {
+                    submit_setattr(core, token, handle.bytes, nullptr, changes,
+                                   core.session.encode_credentials(caller), std::move(done));
+                  });
 }
 
 void set_attributes(CoreState& core, const OpenReference& open, const AttributeChanges& changes,
                     Callback<Attributes> callback, const Request* parent) {
-  if (const auto usable = changes.size ? check_change(core, *open) : check_open(core, *open);
-      !usable) {
-    return callback(tl::make_unexpected(usable.error()));
-  }
-  if (changes.size) {
-    callback = get_pending_changes(core).track_change(core, *open->file, {*changes.size},
-                                                      std::move(callback));
-  }
-  submit_setattr(core, open->file->handle, open, changes, open->credentials, std::move(callback),
-                 parent);
+  // Only a change of the size needs write access, and has bytes that a lock can cover.
+  const Mutation mutation = changes.size ? Mutation{open.get(), {*changes.size}} : Mutation{};
+  submit_mutation(core, mutation, std::move(callback),
+                  [&](const MutationToken& token, Callback<Attributes> done) {
+                    if (const auto usable = check_open(core, *open); !usable)
+                      return done(tl::make_unexpected(usable.error()));
+                    submit_setattr(core, token, open->file->handle, open, changes,
+                                   open->credentials, std::move(done), parent);
+                  });
 }
 
 void check_access(CoreState& core, const Handle& handle, int mask, const Caller& caller,
@@ -343,9 +340,9 @@ void check_access(CoreState& core, const Handle& handle, int mask, const Caller&
       {R_OK, nfs::kAccessRead},
       {W_OK, nfs::kAccessModify},
       {X_OK, nfs::kAccessLookup | nfs::kAccessExecute}};
-  submit_request<void>(
-      core, core.session.encode_credentials(caller), Effect::kReadOnly,
-      [handle](CompoundBuilder& builder) {
+  submit_query<void>(
+      core, core.session.encode_credentials(caller),
+      [handle](CallBuilder& builder) {
         uint32_t all_bits = 0;
         for (const auto& [permission, bits] : kAccessBits) all_bits |= bits;
         builder.add_operations(PutFhArgs{handle.bytes}, nfs::AccessArgs{all_bits});
@@ -366,9 +363,9 @@ void check_access(CoreState& core, const Handle& handle, int mask, const Caller&
 
 void read_directory(CoreState& core, const Handle& directory, uint64_t cookie, uint32_t max_bytes,
                     const Caller& caller, Callback<DirectoryPage> callback) {
-  submit_request<DirectoryPage>(
-      core, core.session.encode_credentials(caller), Effect::kReadOnly,
-      [&core, directory, cookie, max_bytes](CompoundBuilder& builder) {
+  submit_query<DirectoryPage>(
+      core, core.session.encode_credentials(caller),
+      [&core, directory, cookie, max_bytes](CallBuilder& builder) {
         const uint32_t size =
             std::clamp(max_bytes, kMinDirectoryReplySize, core.session.get_max_io_size());
         const nfs::Bitmap extra_mask{Attr::kFilehandle, Attr::kRdattrError, Attr::kMountedOnFileid};
@@ -384,43 +381,46 @@ void read_directory(CoreState& core, const Handle& directory, uint64_t cookie, u
 
 void create_node(CoreState& core, const Handle& directory, std::string name,
                  const NodeSpecification& specification, const Caller& caller,
-                 Callback<Node> callback) {
-  auto& request = submit_change<Node>(
-      core, core.session.encode_credentials(caller), Effect::kModifies, FenceStamp{*core.shared},
-      [directory, name = std::move(name), specification](CompoundBuilder& builder) {
-        const AttributeValues values{{.mode = specification.mode}};
-        builder.add_operations(
-            PutFhArgs{directory.bytes},
-            nfs::CreateArgs{.type = nfs::convert_file_type<nfs::FileKind>(specification.type),
-                            .symlink_target = specification.link_target,
-                            .device = {specification.device_major, specification.device_minor},
-                            .name = name,
-                            .attributes = values.get_view()},
-            nfs::GetFhArgs{}, make_getattr());
-      },
-      [&core](Reply& reply) {
-        nfs::CreateResult result;
-        reply.skip_results(1);
-        reply.take_result(result);
-        return take_node(core, reply);
-      },
-      std::move(callback));
-  request.may_send = specification.may_send;
-  request.recover = [&core, caller, type = specification.type,
-                     mode = specification.mode.value_or(0)](const nfs::FindCallResult& result,
-                                                            Callback<Node> done) {
-    recover_node(core,
-                 {{std::string{result.created_filehandle}, core.options.group_index},
-                  {.type = type, .mode = mode}},
-                 core.session.encode_credentials(caller), std::move(done));
+                 Callback<Node> callback, std::optional<FenceStamp> stamp) {
+  const auto encoder = [directory, name = std::move(name), specification](
+                           CallBuilder& builder, const MutationToken& token) {
+    const AttributeValues values{{.mode = specification.mode}};
+    builder.add_operations(PutFhArgs{directory.bytes});
+    token.add_operation(
+        builder, nfs::CreateArgs{.type = nfs::convert_file_type<nfs::FileKind>(specification.type),
+                                 .symlink_target = specification.link_target,
+                                 .device = {specification.device_major, specification.device_minor},
+                                 .name = name,
+                                 .attributes = values.get_view()});
+    builder.add_operations(nfs::GetFhArgs{}, make_getattr());
   };
+  const auto decoder = [&core](Reply& reply) {
+    nfs::CreateResult result;
+    reply.skip_results(1);
+    reply.take_result(result);
+    return take_node(core, reply);
+  };
+  const EncodedCredentials credentials = core.session.encode_credentials(caller);
+  const Attributes attributes{.type = specification.type, .mode = specification.mode.value_or(0)};
+  const auto recover = [&core, credentials, attributes](const nfs::FindCallResult& result,
+                                                        Callback<Node> done) {
+    const Handle handle{std::string{result.created_filehandle}, core.options.group_index};
+    recover_node(core, {handle, attributes}, credentials, std::move(done));
+  };
+  submit_mutation(core, {.stamp = stamp}, std::move(callback),
+                  [&](const MutationToken& token, Callback<Node> done) {
+                    auto& request = submit_change<Node>(core, token, credentials, encoder, decoder,
+                                                        std::move(done));
+                    request.may_send = specification.may_send;
+                    request.recover = recover;
+                  });
 }
 
 void read_link(CoreState& core, const Handle& link, const Caller& caller,
                Callback<std::string> callback) {
-  submit_request<std::string>(
-      core, core.session.encode_credentials(caller), Effect::kReadOnly,
-      [link](CompoundBuilder& builder) {
+  submit_query<std::string>(
+      core, core.session.encode_credentials(caller),
+      [link](CallBuilder& builder) {
         builder.add_operations(PutFhArgs{link.bytes}, nfs::ReadLinkArgs{});
       },
       [](Reply& reply) {
@@ -434,11 +434,17 @@ void read_link(CoreState& core, const Handle& link, const Caller& caller,
 
 void create_link(CoreState& core, const Handle& file, const Handle& directory, std::string name,
                  const Caller& caller, Callback<Node> callback, const NameOptions& options) {
+  const auto recover = [&core, caller, file](const nfs::FindCallResult& /*result*/,
+                                             Callback<Node> done) {
+    recover_node(core, {file}, core.session.encode_credentials(caller), std::move(done));
+  };
   submit_name_change<Node>(
-      core, caller, options,
-      [file, directory, name = std::move(name)](CompoundBuilder& builder) {
-        builder.add_operations(PutFhArgs{file.bytes}, nfs::SaveFhArgs{}, PutFhArgs{directory.bytes},
-                               nfs::LinkArgs{name}, nfs::RestoreFhArgs{}, make_getattr());
+      core, caller, options, std::nullopt,
+      [file, directory, name = std::move(name)](CallBuilder& builder, const auto& add_change) {
+        builder.add_operations(PutFhArgs{file.bytes}, nfs::SaveFhArgs{},
+                               PutFhArgs{directory.bytes});
+        add_change(nfs::LinkArgs{name});
+        builder.add_operations(nfs::RestoreFhArgs{}, make_getattr());
       },
       [file](Reply& reply) {
         nfs::ChangeInfo change_info;
@@ -447,50 +453,50 @@ void create_link(CoreState& core, const Handle& file, const Handle& directory, s
         reply.skip_results(1);
         return Node{file, take_attributes(reply)};
       },
-      std::move(callback))
-      .recover = [&core, caller, file](const nfs::FindCallResult& /*result*/, Callback<Node> done) {
-    recover_node(core, {file}, core.session.encode_credentials(caller), std::move(done));
-  };
+      [&](SimpleRequest<Node>& request) { request.recover = recover; }, std::move(callback));
 }
 
 void remove_entry(CoreState& core, const Handle& directory, std::string name, const Caller& caller,
-                  Callback<void> callback, const NameOptions& options) {
+                  Callback<void> callback, const NameOptions& options,
+                  std::optional<FenceStamp> stamp) {
   submit_name_change<void>(
-      core, caller, options,
-      [directory, name = std::move(name)](CompoundBuilder& builder) {
-        builder.add_operations(PutFhArgs{directory.bytes}, nfs::RemoveArgs{name});
+      core, caller, options, stamp,
+      [directory, name = std::move(name)](CallBuilder& builder, const auto& add_change) {
+        builder.add_operations(PutFhArgs{directory.bytes});
+        add_change(nfs::RemoveArgs{name});
       },
       [](Reply& reply) {
         reply.skip_results(2);
         return Result<void>{};
       },
-      std::move(callback))
-      .status_after_repeat = Status::kNoEnt;
+      [](SimpleRequest<void>& request) { request.status_after_repeat = Status::kNoEnt; },
+      std::move(callback));
 }
 
 void rename_entry(CoreState& core, const Handle& source_directory, std::string source_name,
                   const Handle& target_directory, std::string target_name, const Caller& caller,
-                  Callback<void> callback, const NameOptions& options) {
+                  Callback<void> callback, const NameOptions& options,
+                  std::optional<FenceStamp> stamp) {
   submit_name_change<void>(
-      core, caller, options,
+      core, caller, options, stamp,
       [source_directory, source_name = std::move(source_name), target_directory,
-       target_name = std::move(target_name)](CompoundBuilder& builder) {
+       target_name = std::move(target_name)](CallBuilder& builder, const auto& add_change) {
         builder.add_operations(PutFhArgs{source_directory.bytes}, nfs::SaveFhArgs{},
-                               PutFhArgs{target_directory.bytes},
-                               nfs::RenameArgs{source_name, target_name});
+                               PutFhArgs{target_directory.bytes});
+        add_change(nfs::RenameArgs{source_name, target_name});
       },
       [](Reply& reply) {
         reply.skip_results(4);
         return Result<void>{};
       },
-      std::move(callback));
+      [](SimpleRequest<void>& /*request*/) {}, std::move(callback));
 }
 
 void get_usage(CoreState& core, const Handle& handle, const Caller& caller,
                Callback<FileSystemUsage> callback) {
-  submit_request<FileSystemUsage>(
-      core, core.session.encode_credentials(caller), Effect::kReadOnly,
-      [handle](CompoundBuilder& builder) {
+  submit_query<FileSystemUsage>(
+      core, core.session.encode_credentials(caller),
+      [handle](CallBuilder& builder) {
         builder.add_operations(
             PutFhArgs{handle.bytes},
             nfs::GetAttrArgs{{Attr::kSpaceTotal, Attr::kSpaceFree, Attr::kSpaceAvail,

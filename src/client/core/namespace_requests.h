@@ -1,8 +1,10 @@
 #pragma once
 
 // Operations on names and attributes. Start them inside `ClientCore::execute`. Their semantics are
-// those of rangefs/client.h, except that a referral fails them with `is_referral`.
+// those of rangefs/client.h, except that a referral fails them with `is_referral`. A `stamp`
+// is as in Mutation.
 
+#include "client/fencing/write_fence.h"
 #include "client/model/location.h"
 #include "client/session/request.h"
 
@@ -27,8 +29,7 @@ Node take_node(const CoreState& core, Reply& reply);
 
 /// Appends the operations that make the node of the first `component_count` components of
 /// `location` current. They have `component_count + 1` results without a body.
-void encode_location(nfs::CompoundBuilder& builder, const Location& location,
-                     size_t component_count);
+void encode_location(CallBuilder& builder, const Location& location, size_t component_count);
 
 /// Finds the first referral on the way to `location`. `id` and `timeout` are as for an open.
 void find_referral(CoreState& core, RequestId id, Timeout timeout, Location location,
@@ -50,16 +51,18 @@ void read_directory(CoreState& core, const Handle& directory, uint64_t cookie, u
                     const Caller& caller, Callback<DirectoryPage> callback);
 void create_node(CoreState& core, const Handle& directory, std::string name,
                  const NodeSpecification& specification, const Caller& caller,
-                 Callback<Node> callback);
+                 Callback<Node> callback, std::optional<FenceStamp> stamp = {});
 void read_link(CoreState& core, const Handle& link, const Caller& caller,
                Callback<std::string> callback);
 void create_link(CoreState& core, const Handle& file, const Handle& directory, std::string name,
                  const Caller& caller, Callback<Node> callback, const NameOptions& options = {});
 void remove_entry(CoreState& core, const Handle& directory, std::string name, const Caller& caller,
-                  Callback<void> callback, const NameOptions& options = {});
+                  Callback<void> callback, const NameOptions& options = {},
+                  std::optional<FenceStamp> stamp = {});
 void rename_entry(CoreState& core, const Handle& source_directory, std::string source_name,
                   const Handle& target_directory, std::string target_name, const Caller& caller,
-                  Callback<void> callback, const NameOptions& options = {});
+                  Callback<void> callback, const NameOptions& options = {},
+                  std::optional<FenceStamp> stamp = {});
 void get_usage(CoreState& core, const Handle& handle, const Caller& caller,
                Callback<FileSystemUsage> callback);
 

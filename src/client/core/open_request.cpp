@@ -14,11 +14,11 @@
 #include "client/data/uncommitted_writes.h"
 #include "client/delegation/delegation.h"
 #include "client/delegation/lock_changes.h"
+#include "client/fencing/mutation.h"
 #include "client/locking/lock_limit.h"
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
 #include "client/locking/lock_undo.h"
-#include "client/model/pending_changes.h"
 #include "client/model/undo_timer.h"
 #include "client/session/errors.h"
 #include "wire/name_types.h"
@@ -53,7 +53,7 @@ class OpenRequest final : public Request {
     open_->credentials = credentials;
     open_->share_access = static_cast<uint32_t>(options.access);
     open_->private_owner = OwnerId{kPrivateOwnerBase + core.next_serial++};
-    if (!stamp.permits_change() && options.creation == Creation::kCreateIfMissing) {
+    if (!fence_.permits_mutation(stamp) && options.creation == Creation::kCreateIfMissing) {
       options_.creation = Creation::kOpenExisting;
       is_creation_fenced_ = true;
     }
@@ -82,9 +82,10 @@ class OpenRequest final : public Request {
     core_.session.submit(shared_from_this());
   }
 
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     pin_.release();
     end_creation();
+    if (!begin_creation()) return false;
     if (const std::optional<Error> error = get_client_error()) {
       handle_failure(*error);
       return false;
@@ -111,17 +112,18 @@ class OpenRequest final : public Request {
                         (wants_delegation() ? nfs::kWantWriteDelegation : nfs::kWantNoDelegation),
         .owner = {core_.session.get_client_id(), owner_name}};
     if (name_count > 0) args.claim = {nfs::ClaimType::kName, location_.components.back()};
-    std::optional<AttributeValues> values;
-    if (options_.creation != Creation::kOpenExisting) {
-      creation_serial_ = get_pending_changes(core_).begin_creation(core_);
+    if (creation_token_) {
+      const AttributeValues values{{.mode = options_.mode}};
       // The verifier identifies this creation if the call is repeated after a server restart.
       const uint64_t verifier = boost::endian::native_to_big(fixed_call_serial);
       args.create = {options_.creation == Creation::kCreateNew ? nfs::CreateMode::kExclusive41
                                                                : nfs::CreateMode::kUnchecked,
-                     std::bit_cast<nfs::Verifier>(verifier),
-                     values.emplace(AttributeChanges{.mode = options_.mode}).get_view()};
+                     std::bit_cast<nfs::Verifier>(verifier), values.get_view()};
+      creation_token_->add_operation(builder, args);
+    } else {
+      builder.add_operations(args);
     }
-    builder.add_operations(args, nfs::GetFhArgs{}, nfs::GetAttrArgs{get_attribute_mask()});
+    builder.add_operations(nfs::GetFhArgs{}, nfs::GetAttrArgs{get_attribute_mask()});
     encode_first_lock(builder);
     return true;
   }
@@ -219,8 +221,9 @@ class OpenRequest final : public Request {
   [[nodiscard]] std::optional<Error> get_client_error() const {
     if (core_.final_error) return core_.final_error;
     const bool is_change = options_.truncate || options_.creation != Creation::kOpenExisting;
-    const bool is_fenced = is_change ? !stamp_.permits_change()
-                                     : options_.access != Access::kRead && stamp_.is_stale();
+    const bool is_fenced = is_change
+                               ? !fence_.permits_mutation(stamp_)
+                               : options_.access != Access::kRead && fence_.has_loss_since(stamp_);
     return is_fenced ? std::optional{make_fence_error()} : std::nullopt;
   }
 
@@ -239,9 +242,21 @@ class OpenRequest final : public Request {
         });
   }
 
+  /// Returns false if it has failed the call.
+  bool begin_creation() {
+    if (options_.creation == Creation::kOpenExisting) return true;
+    const Result<MutationToken> token =
+        MutationToken::begin_mutation(core_, {.kind = MutationKind::kCreation, .stamp = stamp_});
+    if (token) {
+      creation_token_ = *token;
+    } else {
+      handle_failure(token.error());
+    }
+    return token.has_value();
+  }
+
   void end_creation() {
-    if (creation_serial_ == 0) return;
-    get_pending_changes(core_).end_change(std::exchange(creation_serial_, 0));
+    if (const auto token = std::exchange(creation_token_, std::nullopt)) token->end_mutation();
   }
 
   /// Ends the step in progress, whose completion then fails the call.
@@ -374,7 +389,7 @@ class OpenRequest final : public Request {
     });
   }
 
-  void encode_first_lock(nfs::CompoundBuilder& builder) {
+  void encode_first_lock(CallBuilder& builder) {
     first_lock_.reset();
     if (!options_.first_lock || pin_.get() != nullptr || !core_.are_other_leases_valid()) return;
     if (has_foreign_unstable_writes(core_)) return;
@@ -548,6 +563,7 @@ class OpenRequest final : public Request {
   }
 
   CoreState& core_;
+  const WriteFence& fence_ = get_write_fence(core_);
   FenceStamp stamp_;
   Location location_;
   size_t location_hash_ = absl::HashOf(location_.base.bytes, location_.components);
@@ -565,7 +581,7 @@ class OpenRequest final : public Request {
   std::optional<std::pair<Location, Creation>>
       creation_;  // Of a file that is now opened by handle.
   uint64_t read_offset_ = options_.first_lock.value_or(LockRequest{}).range.offset;
-  uint64_t creation_serial_ = 0;  // In PendingChanges, while an attempt may create the file.
+  std::optional<MutationToken> creation_token_;  // Set while an attempt may create the file.
   bool is_creation_fenced_ = false;
   bool is_nonblocking_ = false;
   bool needs_time_reset_ = false;
@@ -583,7 +599,8 @@ void open_file(CoreState& core, RequestId id, Location location, const OpenOptio
                Callback<OpenReference> callback, std::optional<FenceStamp> stamp) {
   if (core.final_error) return callback(tl::make_unexpected(*core.final_error));
   std::make_shared<OpenRequest>(core, std::move(location), options,
-                                stamp.value_or(FenceStamp{*core.shared}), std::move(callback))
+                                stamp.value_or(get_write_fence(core).get_stamp()),
+                                std::move(callback))
       ->start(id);
 }
 

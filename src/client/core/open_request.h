@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/model/fence_stamp.h"
+#include "client/fencing/write_fence.h"
 #include "client/model/file_state.h"
 
 namespace rangefs::client {

@@ -11,7 +11,7 @@
 #include "client/delegation/lock_changes.h"
 #include "client/delegation/range_delegation.h"
 #include "client/delegation/revalidation.h"
-#include "client/model/pending_changes.h"
+#include "client/fencing/write_fence.h"
 #include "client/session/errors.h"
 
 namespace rangefs::client {
@@ -30,7 +30,7 @@ constexpr Duration kFencingPollInterval = std::chrono::milliseconds{5};
 
 /// RECLAIM_COMPLETE lets the server release the locks of the lost files.
 void complete_reclaim(CoreState& core) {
-  if (!get_pending_changes(core).has_abandoned_change(core, false)) {
+  if (!get_write_fence(core).has_abandoned_mutation(core, false)) {
     return core.session.complete_reclaim();
   }
   core.timers.add_timer(core.now + kFencingPollInterval, [&core, epoch = core.session.get_epoch()] {
@@ -54,7 +54,7 @@ class ReclaimBatch final : public Request {
     ++*pending_batch_count_;
   }
 
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     std::erase_if(files_to_open_, [](const auto& file) { return file->final_error.has_value(); });
     std::erase_if(files_to_lock_,
                   [](const auto& entry) { return entry.file->final_error.has_value(); });
@@ -100,7 +100,7 @@ class ReclaimBatch final : public Request {
     files_to_open_.pop_front();
   }
 
-  void encode_opens(nfs::CompoundBuilder& builder) {
+  void encode_opens(CallBuilder& builder) {
     const size_t budget = core_.session.get_operation_budget(kOpenArgumentSize, kOpenResultSize);
     encoded_count_ = std::min(files_to_open_.size(), std::max<size_t>(budget / 2, 1));
     for (size_t index = 0; index < encoded_count_; ++index) {
@@ -146,7 +146,7 @@ class ReclaimBatch final : public Request {
     entry.changes.add_locks(table);
   }
 
-  void encode_locks(nfs::CompoundBuilder& builder) {
+  void encode_locks(CallBuilder& builder) {
     size_t budget = core_.session.get_operation_budget(LockChangeList::kArgumentSize,
                                                        LockChangeList::kResultSize);
     for (auto& [file, changes] : files_to_lock_) {

@@ -18,7 +18,7 @@ class ReopenRequest final : public Request {
     ++file.reopen_count;
   }
 
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     // After another restart or revocation, reclaim has decided about the file again.
     if (file_->final_error || epoch_ != core_.session.get_epoch()) {
       finish();

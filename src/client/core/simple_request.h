@@ -1,7 +1,7 @@
 #pragma once
 
 #include "client/data/uncommitted_writes.h"
-#include "client/model/file_state.h"
+#include "client/fencing/mutation.h"
 #include "client/session/errors.h"
 
 namespace rangefs::client {
@@ -10,7 +10,7 @@ namespace rangefs::client {
 template <typename T>
 class SimpleRequest final : public Request {
  public:
-  using Encoder = std::function<void(nfs::CompoundBuilder&)>;
+  using Encoder = std::function<void(CallBuilder&)>;
   /// Its value is ignored if it leaves the reply with a failed status.
   using Decoder = std::function<Result<T>(Reply&)>;
 
@@ -29,7 +29,7 @@ class SimpleRequest final : public Request {
                       [self = share(this)](const Error& error) { self->handle_failure(error); });
   }
 
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     if (core_.final_error) handle_failure(*core_.final_error);
     if (stop_token.stop_requested()) handle_failure({.code = ErrorCode::kCancelled});
     if (pin_.get() != nullptr && pin_->final_error && requires_open) {
@@ -94,20 +94,32 @@ class SimpleRequest final : public Request {
   Interruption interruption_;
 };
 
-enum class Effect : bool { kReadOnly, kModifies };
-
-/// Submits a SimpleRequest and returns it, so that the caller can configure it further.
+/// Submits a SimpleRequest that changes nothing, and returns it, so that the caller can configure
+/// it further.
 template <typename T>
-SimpleRequest<T>& submit_request(CoreState& core, const EncodedCredentials& credentials,
-                                 Effect effect, typename SimpleRequest<T>::Encoder encoder,
-                                 typename SimpleRequest<T>::Decoder decoder, Callback<T> callback) {
+SimpleRequest<T>& submit_query(CoreState& core, const EncodedCredentials& credentials,
+                               typename SimpleRequest<T>::Encoder encoder,
+                               typename SimpleRequest<T>::Decoder decoder, Callback<T> callback) {
   const auto request = std::make_shared<SimpleRequest<T>>(core, std::move(encoder),
                                                           std::move(decoder), std::move(callback));
   request->credentials = credentials;
-  request->is_idempotent = effect == Effect::kReadOnly;
-  request->is_recorded = effect == Effect::kModifies;
+  request->is_idempotent = true;
   core.session.submit(request);
   return *request;
+}
+
+/// The same for the request of a mutation, whose `encoder` takes the builder and `token`.
+template <typename T>
+SimpleRequest<T>& submit_change(CoreState& core, const MutationToken& token,
+                                const EncodedCredentials& credentials, auto encoder,
+                                typename SimpleRequest<T>::Decoder decoder, Callback<T> callback) {
+  SimpleRequest<T>& request = submit_query<T>(
+      core, credentials,
+      [token, encoder = std::move(encoder)](CallBuilder& builder) { encoder(builder, token); },
+      std::move(decoder), std::move(callback));
+  request.is_idempotent = false;
+  request.is_recorded = true;
+  return request;
 }
 
 }  // namespace rangefs::client

@@ -1,1 +1,1 @@
-rangefs_add_library(client_data rangefs_client_model)
+rangefs_add_library(client_data rangefs_client_fencing)

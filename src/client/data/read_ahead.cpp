@@ -23,7 +23,7 @@ class FetchRequest final : public Request {
     is_idempotent = true;
   }
 
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     io_.unlink();
     if (defer_during_recovery(core_, pin_.get(), *this)) return false;
     if (!may_cache_bytes(core_, *pin_, fetch_->offset, get_size())) {

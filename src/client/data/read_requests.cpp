@@ -26,7 +26,7 @@ class ReadStream final : public TransferStream {
   }
 
  private:
-  void encode_chunk(nfs::CompoundBuilder& builder, size_t position, uint32_t size) override {
+  void encode_chunk(CallBuilder& builder, size_t position, uint32_t size) override {
     const uint64_t offset = call_->offset + position;
     // Whole blocks also serve the neighbors of a small record.
     const uint32_t prefix_size = offset % Block::kSize;

@@ -12,7 +12,7 @@ constexpr uint64_t kProbeInterval = 256;
 }  // namespace
 
 std::optional<LeasedRecord> request_record(CoreState& core, const OpenInstance& open,
-                                           LockRange range, nfs::CompoundBuilder& builder) {
+                                           LockRange range, CallBuilder& builder) {
   if (!core.session.has_feature(nfs::kFeaturePrefetch) ||
       (open.share_access & nfs::kShareRead) == 0 ||
       range.last - range.first >= nfs::kMaxLeasedRecordSize) {

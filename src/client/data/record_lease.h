@@ -11,7 +11,7 @@ namespace rangefs::client {
 /// Appends LEASE_RECORD to a LOCK of `range`, if the record is likely to be read. Returns the
 /// record without its data.
 std::optional<LeasedRecord> request_record(CoreState& core, const OpenInstance& open,
-                                           LockRange range, nfs::CompoundBuilder& builder);
+                                           LockRange range, CallBuilder& builder);
 
 /// Fills all of `buffer` from the file's leased record, or returns false.
 bool try_read_leased_record(CoreState& core, FileState& file, uint64_t offset,

@@ -27,7 +27,7 @@ class ResendRequest final : public Request {
     core_.session.submit(shared_from_this());
   }
 
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     const FileState& file = *files_.back();
     builder.add_operations(nfs::PutFhArgs{file.handle});
     // The budget below leaves room for one more operation.
@@ -39,7 +39,8 @@ class ResendRequest final : public Request {
     ranges_.clear();
     for (const auto& [end, extent] : file.uncommitted.extents) {
       const auto data = std::string_view{extent.data}.substr(0, space);
-      builder.add_operations(
+      builder.add_exempt_operation(
+          Exemption::kResend,
           nfs::WriteArgs{file.open_stateid, extent.offset, nfs::Stability::kFileSync, data});
       ranges_.push_back({extent.offset, data.size()});
       space -= std::min(space, data.size() + kArgumentSize);

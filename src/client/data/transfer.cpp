@@ -11,7 +11,7 @@ TransferStream::TransferStream(CoreState& core, Transfer& transfer)
   ++transfer.stream_count;
 }
 
-bool TransferStream::encode(nfs::CompoundBuilder& builder) {
+bool TransferStream::encode(CallBuilder& builder) {
   piggyback_.resubmit_requests(core_.session);
   end_attempt();
   if (file_.final_error) transfer_.error = file_.final_error;
@@ -50,7 +50,7 @@ void TransferStream::handle_failure(const Error& error) {
   finish_stream();
 }
 
-void TransferStream::encode_piggyback(nfs::CompoundBuilder& builder, LockKind access) {
+void TransferStream::encode_piggyback(CallBuilder& builder, LockKind access) {
   constexpr uint32_t kMaxCarrierSize = 64 << 10;
   const uint64_t offset = transfer_.offset + position_;
   // Outside the client's delegated bytes, the chunk may wait for a recall.

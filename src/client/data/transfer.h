@@ -35,7 +35,7 @@ class TransferStream : public Request {
   /// `transfer` must outlive the stream.
   TransferStream(CoreState& core, Transfer& transfer);
 
-  bool encode(nfs::CompoundBuilder& builder) final;
+  bool encode(CallBuilder& builder) final;
   void handle_reply(Reply& reply) final;
   void handle_failure(const Error& error) final;
 
@@ -43,7 +43,7 @@ class TransferStream : public Request {
   /// Returns true if it has arranged to submit the stream later, instead of sending the chunk now.
   virtual bool defer_chunk() { return false; }
   /// Appends the operation for `size` bytes at `position` of the transfer.
-  virtual void encode_chunk(nfs::CompoundBuilder& builder, size_t position, uint32_t size) = 0;
+  virtual void encode_chunk(CallBuilder& builder, size_t position, uint32_t size) = 0;
   /// Returns the number of bytes transferred, or nothing if the result is a failure or is invalid.
   virtual std::optional<size_t> decode_chunk(Reply& reply, size_t position, uint32_t size) = 0;
   /// Follows each `encode_chunk` at least once, whatever became of the request.
@@ -53,7 +53,7 @@ class TransferStream : public Request {
 
   /// For the end of `encode_chunk`, whose `decode_chunk` must then read all its results. Appends a
   /// request of the PiggybackQueue, unless the chunk could delay it for long.
-  void encode_piggyback(nfs::CompoundBuilder& builder, LockKind access);
+  void encode_piggyback(CallBuilder& builder, LockKind access);
   /// Continues after `size` bytes of the current chunk.
   void advance_stream(size_t size);
   [[nodiscard]] size_t get_position() const { return position_; }

@@ -119,7 +119,7 @@ class CommitRequest final : public Request {
     priority = Priority::kStorage;
   }
 
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     if (file_->final_error) return false;
     if (state_.resend_offset && state_.write_in_flight_count > 0) {
       // A resent extent must not overtake a newer write.
@@ -140,7 +140,8 @@ class CommitRequest final : public Request {
     const auto data = std::string_view{extent.data}.substr(resent_offset_ - extent.offset,
                                                            core_.session.get_max_io_size());
     resent_size_ = data.size();
-    builder.add_operations(
+    builder.add_exempt_operation(
+        Exemption::kResend,
         nfs::WriteArgs{file_->open_stateid, resent_offset_, nfs::Stability::kUnstable, data});
     return true;
   }
@@ -236,8 +237,7 @@ void end_write_attempt(CoreState& core, FileState& file, LockRange range, Stabil
   }
 }
 
-void encode_write_version(const CoreState& core, Stability stability,
-                          nfs::CompoundBuilder& builder) {
+void encode_write_version(const CoreState& core, Stability stability, CallBuilder& builder) {
   using nfs::Attr;
   if (stability == Stability::kUnstable && core.session.has_feature(nfs::kFeatureResends)) {
     builder.add_operations(

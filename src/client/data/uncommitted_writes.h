@@ -17,8 +17,7 @@ bool defer_overlapping_write(FileState& file, LockRange range, Request& request)
 void end_write_attempt(CoreState& core, FileState& file, LockRange range, Stability stability);
 
 /// Appends the operations that follow a WRITE or APPEND with `stability`.
-void encode_write_version(const CoreState& core, Stability stability,
-                          nfs::CompoundBuilder& builder);
+void encode_write_version(const CoreState& core, Stability stability, CallBuilder& builder);
 /// Keeps a copy of an acknowledged write for as long as a server crash could undo it.
 /// `remaining_results` are those of `encode_write_version`.
 void record_write(CoreState& core, FileState& file, uint64_t offset, std::string_view data,

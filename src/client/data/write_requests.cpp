@@ -4,7 +4,7 @@
 
 #include "client/data/transfer.h"
 #include "client/data/uncommitted_writes.h"
-#include "client/model/pending_changes.h"
+#include "client/fencing/mutation.h"
 #include "client/session/errors.h"
 #include "wire/change_types.h"
 
@@ -23,6 +23,7 @@ nfs::Stability convert_stability(Stability stability) {
 }
 
 struct WriteCall : Transfer {
+  MutationToken token;
   std::span<const std::byte> data;
   Stability stability = Stability::kStable;
   Callback<void> callback;
@@ -60,7 +61,7 @@ class WriteStream final : public TransferStream {
     return true;
   }
 
-  void encode_chunk(nfs::CompoundBuilder& builder, size_t position, uint32_t size) override {
+  void encode_chunk(CallBuilder& builder, size_t position, uint32_t size) override {
     const uint64_t offset = call_->offset + position;
     if (!std::exchange(call_->is_changing, true))
       file_.cache.begin_change({call_->offset, call_->size});
@@ -69,8 +70,9 @@ class WriteStream final : public TransferStream {
     if (call_->size <= kMaxCachedWriteSize && may_cache_bytes(core_, file_, offset, size)) {
       file_.cache.track_io(io_, offset, size);
     }
-    builder.add_operations(nfs::WriteArgs{file_.open_stateid, offset, convert_stability(*attempt_),
-                                          view_data(call_->data.subspan(position, size))});
+    call_->token.add_operation(
+        builder, nfs::WriteArgs{file_.open_stateid, offset, convert_stability(*attempt_),
+                                view_data(call_->data.subspan(position, size))});
     encode_write_version(core_, *attempt_, builder);
     if (attempt_ == Stability::kStable) encode_piggyback(builder, LockKind::kExclusive);
   }
@@ -113,10 +115,11 @@ class WriteStream final : public TransferStream {
 /// unstable one is resent at its offset, which the delegation has kept free.
 class AppendRequest final : public Request {
  public:
-  AppendRequest(CoreState& core, const OpenReference& open, std::span<const std::byte> data,
-                Stability stability, AppendOptions options, Callback<uint64_t> callback,
-                std::function<bool()> may_send)
+  AppendRequest(CoreState& core, const MutationToken& token, const OpenReference& open,
+                std::span<const std::byte> data, Stability stability, AppendOptions options,
+                Callback<uint64_t> callback, std::function<bool()> may_send)
       : core_(core),
+        token_(token),
         file_(open->file),
         pin_(core, file_),
         data_(data),
@@ -130,7 +133,7 @@ class AppendRequest final : public Request {
     file_->cache.begin_change(kNoBytes);
   }
 
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     end_attempt();
     if (const auto valid = check_call(); !valid) {
       handle_failure(valid.error());
@@ -155,10 +158,10 @@ class AppendRequest final : public Request {
     const nfs::AppendArgs args{file_->open_stateid, convert_stability(*attempt_), view_data(data_)};
     if ((options_.expected_size || options_.has_next_part) &&
         core_.session.has_feature(nfs::kFeatureAppendParts)) {
-      builder.add_operations(
-          nfs::AppendPartArgs{options_.expected_size, options_.has_next_part, args});
+      token_.add_operation(
+          builder, nfs::AppendPartArgs{options_.expected_size, options_.has_next_part, args});
     } else {
-      builder.add_operations(args);
+      token_.add_operation(builder, args);
     }
     encode_write_version(core_, *attempt_, builder);
     return true;
@@ -231,6 +234,7 @@ class AppendRequest final : public Request {
   }
 
   CoreState& core_;
+  MutationToken token_;
   FileReference file_;
   FilePin pin_;
   std::span<const std::byte> data_;
@@ -259,34 +263,35 @@ void note_unstable_write(CoreState& core, FileState& file, LockRange range) {
 void write_file(CoreState& core, const OpenReference& open, uint64_t offset,
                 std::span<const std::byte> data, Stability stability, Callback<void> callback,
                 std::function<bool()> may_send) {
-  if (auto usable = check_change(core, *open); !usable || data.empty()) {
-    return callback(std::move(usable));
-  }
-  if (offset > kMaxFileOffset || data.size() > kMaxFileOffset - offset) {
-    return callback(tl::make_unexpected(
-        make_errno_error(EFBIG, fmt::format("write offset={} size={}", offset, data.size()))));
-  }
-  const LockRange range{offset, offset + data.size() - 1};
-  if (stability == Stability::kUnstable) note_unstable_write(core, *open->file, range);
-  callback = get_pending_changes(core).track_change(core, *open->file, range, std::move(callback));
-  start_transfer<WriteStream>(core, WriteCall{{.open = open, .offset = offset, .size = data.size()},
-                                              data,
-                                              stability,
-                                              std::move(callback),
-                                              std::move(may_send)});
+  const LockRange range =
+      LockRange::from_length(offset, data.size()).value_or(LockRange{offset, offset});
+  const auto submit = [&](const MutationToken& token, Callback<void> done) {
+    if (data.empty()) return done({});
+    if (offset > kMaxFileOffset || data.size() > kMaxFileOffset - offset) {
+      return done(tl::make_unexpected(
+          make_errno_error(EFBIG, fmt::format("write offset={} size={}", offset, data.size()))));
+    }
+    if (stability == Stability::kUnstable) note_unstable_write(core, *open->file, range);
+    start_transfer<WriteStream>(core,
+                                WriteCall{{.open = open, .offset = offset, .size = data.size()},
+                                          token,
+                                          data,
+                                          stability,
+                                          std::move(done),
+                                          std::move(may_send)});
+  };
+  submit_mutation(core, {open.get(), range}, std::move(callback), submit);
 }
 
 void append_file(CoreState& core, const OpenReference& open, std::span<const std::byte> data,
                  Stability stability, AppendOptions options, Callback<uint64_t> callback,
                  std::function<bool()> may_send) {
-  if (const auto usable = check_change(core, *open); !usable) {
-    return callback(tl::make_unexpected(usable.error()));
-  }
+  const auto submit = [&](const MutationToken& token, Callback<uint64_t> done) {
+    core.session.submit(std::make_shared<AppendRequest>(core, token, open, data, stability, options,
+                                                        std::move(done), std::move(may_send)));
+  };
   // The offset is not known yet. Only a lock without an end is certain to cover it.
-  callback = get_pending_changes(core).track_change(core, *open->file, {LockRange::kLastOffset},
-                                                    std::move(callback));
-  core.session.submit(std::make_shared<AppendRequest>(core, open, data, stability, options,
-                                                      std::move(callback), std::move(may_send)));
+  submit_mutation(core, {open.get(), {LockRange::kLastOffset}}, std::move(callback), submit);
 }
 
 void commit_file(CoreState& core, const OpenReference& open, Callback<void> callback) {

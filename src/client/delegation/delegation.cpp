@@ -25,7 +25,7 @@ class ReturnRequest final : public Request {
       : session_(session), handle_(std::move(handle)), stateid_(stateid) {
     priority = Priority::kUrgent;
   }
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     builder.add_operations(nfs::PutFhArgs{handle_}, nfs::DelegReturnArgs{stateid_});
     return epoch_ == session_.get_epoch();
   }
@@ -49,7 +49,7 @@ class ValidationRequest final : public DelegationRequest {
   using DelegationRequest::DelegationRequest;
 
  private:
-  void encode_operations(nfs::CompoundBuilder& builder) override {
+  void encode_operations(CallBuilder& builder) override {
     builder.add_operations(nfs::TestStateidArgs{{file_->delegation.get_stateid()}});
   }
   void handle_results(Reply& reply) override {
@@ -74,9 +74,7 @@ class CleanupRequest final : public DelegationRequest {
   }
 
  private:
-  void encode_operations(nfs::CompoundBuilder& builder) override {
-    changes_.encode(core_, *file_, builder);
-  }
+  void encode_operations(CallBuilder& builder) override { changes_.encode(core_, *file_, builder); }
   void handle_results(Reply& reply) override {
     if (!changes_.decode(*file_, reply)) return retry_or_lose_file(reply.get_status());
     if (!changes_.is_complete()) return core_.session.submit(shared_from_this());
@@ -101,7 +99,7 @@ class HandoffRequest final : public DelegationRequest {
     range_kind_ = select_kept_kind(core_, *file_);
   }
 
-  void encode_operations(nfs::CompoundBuilder& builder) override {
+  void encode_operations(CallBuilder& builder) override {
     is_return_encoded_ = is_extended_ ? transfer_.encode(core_, *file_, builder)
                                       : changes_.encode(core_, *file_, builder);
     if (!is_return_encoded_) return;
@@ -193,7 +191,7 @@ bool is_delegation_request_due(const CoreState& core, const FileState& file) {
          !file.locks.get_delegated_bytes().has_ranges();
 }
 
-void request_delegation(CoreState& core, FileState& file, nfs::CompoundBuilder& builder) {
+void request_delegation(CoreState& core, FileState& file, CallBuilder& builder) {
   file.delegation.defer_request(core.now + kDelegationRequestInterval);
   builder.add_operations(nfs::WantDelegationArgs{});
   request_changes(core, file, builder);

@@ -13,7 +13,7 @@ void accept_delegation(CoreState& core, std::string_view handle,
 void enable_delegation_requests(FileState& file, bool includes_file);
 [[nodiscard]] bool is_delegation_request_due(const CoreState& core, const FileState& file);
 /// Appends WANT_DELEGATION, and what revalidates the cache for it.
-void request_delegation(CoreState& core, FileState& file, nfs::CompoundBuilder& builder);
+void request_delegation(CoreState& core, FileState& file, CallBuilder& builder);
 void handle_delegation_result(CoreState& core, FileState& file, Reply& reply);
 
 /// Handles CB_RECALL. Idempotent.

@@ -4,7 +4,7 @@
 
 namespace rangefs::client {
 
-bool DelegationRequest::encode(nfs::CompoundBuilder& builder) {
+bool DelegationRequest::encode(CallBuilder& builder) {
   if (file_->final_error || epoch_ != core_.session.get_epoch()) return false;
   builder.add_operations(nfs::PutFhArgs{file_->handle});
   if (const Handoff* handoff = file_->delegation.get_unconfirmed_handoff()) {

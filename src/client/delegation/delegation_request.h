@@ -15,7 +15,7 @@ class DelegationRequest : public Request {
     priority = Priority::kUrgent;
     file.delegation.set_busy(true);
   }
-  bool encode(nfs::CompoundBuilder& builder) final;
+  bool encode(CallBuilder& builder) final;
   void handle_reply(Reply& reply) final;
   void handle_failure(const Error& error) final {
     core_.lose_file(*file_, static_cast<nfs::Status>(error.nfs_status));
@@ -26,7 +26,7 @@ class DelegationRequest : public Request {
   void submit_when_writes_stable();
 
  protected:
-  virtual void encode_operations(nfs::CompoundBuilder& builder) = 0;
+  virtual void encode_operations(CallBuilder& builder) = 0;
   virtual void handle_results(Reply& reply) = 0;
   /// Called just before the first submission of `submit_when_writes_stable`.
   virtual void begin_return() {}

@@ -18,7 +18,7 @@ class ConfirmationRequest final : public DelegationRequest {
   using DelegationRequest::DelegationRequest;
 
  private:
-  void encode_operations(nfs::CompoundBuilder& /*builder*/) override {}
+  void encode_operations(CallBuilder& /*builder*/) override {}
   void handle_results(Reply& /*reply*/) override { finish(); }
 };
 

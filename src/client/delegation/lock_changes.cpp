@@ -59,7 +59,7 @@ void LockChangeList::clear() {
   next_index_ = end_index_ = 0;
 }
 
-bool LockChangeList::encode(CoreState& core, FileState& file, nfs::CompoundBuilder& builder,
+bool LockChangeList::encode(CoreState& core, FileState& file, CallBuilder& builder,
                             size_t max_count) {
   if (max_count == 0) max_count = core.session.get_operation_budget(kArgumentSize, kResultSize);
   encoded_indexes_.clear();

@@ -39,8 +39,7 @@ class LockChangeList {
 
   /// Appends the next changes, at most `max_count`, or what fits a compound if that is 0. The
   /// current filehandle must be the file's. Returns true if no change is left for a later compound.
-  bool encode(CoreState& core, FileState& file, nfs::CompoundBuilder& builder,
-              size_t max_count = 0);
+  bool encode(CoreState& core, FileState& file, CallBuilder& builder, size_t max_count = 0);
   /// Reads the results of the last `encode`. On failure, the failed change is the next one.
   bool decode(FileState& file, Reply& reply);
   void skip_change() { ++next_index_; }

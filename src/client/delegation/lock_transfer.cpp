@@ -42,7 +42,7 @@ nfs::LockTransferArgs LockTransfer::take_next_locks(CoreState& core, FileState& 
   return args;
 }
 
-bool LockTransfer::encode(CoreState& core, FileState& file, nfs::CompoundBuilder& builder) {
+bool LockTransfer::encode(CoreState& core, FileState& file, CallBuilder& builder) {
   if (const nfs::LockTransferArgs args = take_next_locks(core, file); !args.owners.empty()) {
     builder.add_operations(args);
     ++core.statistics.lock_message_count;

@@ -19,7 +19,7 @@ class LockTransfer {
 
   /// Appends the next locks, if any. The current filehandle must be the file's. Returns true if
   /// none is left for a later compound.
-  bool encode(CoreState& core, FileState& file, nfs::CompoundBuilder& builder);
+  bool encode(CoreState& core, FileState& file, CallBuilder& builder);
   /// Reads the result of the last `encode`. After a failure, the next one repeats its locks.
   bool decode(FileState& file, Reply& reply);
 

@@ -48,7 +48,7 @@ class GrantRequest final : public DelegationRequest {
   }
 
  private:
-  void encode_operations(nfs::CompoundBuilder& builder) override {
+  void encode_operations(CallBuilder& builder) override {
     is_file_requested_ = is_delegation_request_due(core_, *file_);
     if (is_file_requested_) request_delegation(core_, *file_, builder);
     encode_range_request(core_, *file_, needed_kind_, builder);
@@ -104,7 +104,7 @@ class RangeReturnRequest final : public DelegationRequest {
  private:
   void begin_return() override { transfer_.select_locks(*file_, ranges_); }
 
-  void encode_operations(nfs::CompoundBuilder& builder) override {
+  void encode_operations(CallBuilder& builder) override {
     is_return_encoded_ = transfer_.encode(core_, *file_, builder);
     if (!is_return_encoded_) return;
     // While the bytes are still delegated, so that the client's own writes stay in its cache.

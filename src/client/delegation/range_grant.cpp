@@ -60,8 +60,7 @@ bool should_return_ranges(FileState& file) {
          file.locks.take_contents().table.get_lock_count() <= kMaxCheapTransferLockCount;
 }
 
-void encode_range_request(CoreState& core, FileState& file, LockKind kind,
-                          nfs::CompoundBuilder& builder) {
+void encode_range_request(CoreState& core, FileState& file, LockKind kind, CallBuilder& builder) {
   builder.add_operations(nfs::RangeGetArgs{
       .open_stateid = file.open_stateid,
       .sequence = core.next_serial++,

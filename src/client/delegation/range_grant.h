@@ -33,8 +33,7 @@ void apply_extents(CoreState& core, FileState& file, Reply& reply,
                    std::span<const nfs::Extent> extents);
 
 /// Appends RANGE_GET. LIST_CHANGES must follow it.
-void encode_range_request(CoreState& core, FileState& file, LockKind kind,
-                          nfs::CompoundBuilder& builder);
+void encode_range_request(CoreState& core, FileState& file, LockKind kind, CallBuilder& builder);
 /// Reads the results of both. Returns false if the request was refused or failed.
 bool apply_range_grant(CoreState& core, FileState& file, Reply& reply, bool may_have_executed);
 

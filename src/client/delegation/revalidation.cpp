@@ -4,7 +4,7 @@
 
 namespace rangefs::client {
 
-void request_changes(const CoreState& core, const FileState& file, nfs::CompoundBuilder& builder) {
+void request_changes(const CoreState& core, const FileState& file, CallBuilder& builder) {
   if (!core.session.has_feature(nfs::kFeatureRanges)) return;
   builder.add_operations(nfs::ListChangesArgs{file.validated_change});
 }

@@ -9,7 +9,7 @@
 namespace rangefs::client {
 
 /// Appends LIST_CHANGES, if the server has it.
-void request_changes(const CoreState& core, const FileState& file, nfs::CompoundBuilder& builder);
+void request_changes(const CoreState& core, const FileState& file, CallBuilder& builder);
 /// Ignores that operation's result, after a refused grant.
 void skip_changes(const CoreState& core, Reply& reply);
 

@@ -40,7 +40,7 @@ class WindowRequest final : public DelegationRequest {
  private:
   [[nodiscard]] LockRange get_window() const { return {args_.range.first, args_.range.last}; }
 
-  void encode_operations(nfs::CompoundBuilder& builder) override {
+  void encode_operations(CallBuilder& builder) override {
     may_have_executed = may_have_executed || args_.sequence != 0;
     if (returned_) {
       builder.add_operations(

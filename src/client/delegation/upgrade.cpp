@@ -15,7 +15,7 @@ class UpgradeRequest final : public DelegationRequest {
   }
 
  private:
-  void encode_operations(nfs::CompoundBuilder& builder) override {
+  void encode_operations(CallBuilder& builder) override {
     builder.add_operations(nfs::FileGetArgs{file_->open_stateid, core_.next_serial++});
     request_changes(core_, *file_, builder);
   }

@@ -14,6 +14,7 @@
 #include "client/driver/addresses.h"
 #include "client/driver/epoll_events.h"
 #include "client/driver/library_thread.h"
+#include "client/fencing/write_fence.h"
 #include "client/model/file_state.h"
 #include "client/session/errors.h"
 #include "net/socket.h"
@@ -136,11 +137,14 @@ struct Driver::Channel final : CoreEffects {
   void report_long_wait() override { driver.detection_.report_long_wait(); }
   void report_event(const Event& event) override {
     if (!driver.options_.on_event) return;
-    const bool holds_fence = driver.options_.serves_other_processes && event.lock_count > 0;
-    if (holds_fence) ++driver.core_options_.shared_state->fence_reference_count;
-    driver.defer_action([this, event, holds_fence] {
+    WriteFence* held_fence = nullptr;
+    if (driver.options_.serves_other_processes && event.lock_count > 0) {
+      held_fence = &get_write_fence(*driver.core_options_.shared_state);
+      held_fence->add_holders(1);
+    }
+    driver.defer_action([this, event, held_fence] {
       driver.options_.on_event(event);
-      if (holds_fence) --driver.core_options_.shared_state->fence_reference_count;
+      if (held_fence != nullptr) held_fence->remove_holder();
     });
   }
   /// The transfer of a large record on a slow link is not silence.

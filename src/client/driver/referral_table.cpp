@@ -109,9 +109,9 @@ void ReferralTable::fetch_referrals(TimePoint now) {
     const bool can_list =
         !listed_referrals_.empty() || core.session.has_feature(nfs::kFeatureReferralList);
     if (!can_list || std::exchange(is_fetching_, true)) return;
-    submit_request<Referrals>(
-        core, core.session.encode_credentials({}), Effect::kReadOnly,
-        [](nfs::CompoundBuilder& builder) {
+    submit_query<Referrals>(
+        core, core.session.encode_credentials({}),
+        [](CallBuilder& builder) {
           builder.add_operations(nfs::PutRootFhArgs{}, nfs::GetFhArgs{}, nfs::ListReferralsArgs{});
         },
         [this](Reply& reply) -> Result<Referrals> {

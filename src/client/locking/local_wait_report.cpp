@@ -21,7 +21,7 @@ class LocalWaitReport final : public Request {
     });
   }
 
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     const auto operation = operation_.lock();
     const FileReference file = file_.lock();
     if (!operation || !file || file->final_error ||

@@ -151,7 +151,7 @@ class AcquireOperation final : public LockOperation {
       const HeldLock& lock = original_->lock_;
       changes_.add_change({lock.owner, lock.range, get_lock_action(lock.kind)});
     }
-    bool encode(nfs::CompoundBuilder& builder) override {
+    bool encode(CallBuilder& builder) override {
       if (!original_->is_in_flight_ || original_->file_.final_error ||
           original_->epoch_ != original_->core_.session.get_epoch()) {
         original_->finish_withdrawal(may_have_executed);
@@ -289,7 +289,7 @@ class AcquireOperation final : public LockOperation {
     }
   }
 
-  bool encode_operations(nfs::CompoundBuilder& builder) override {
+  bool encode_operations(CallBuilder& builder) override {
     is_in_flight_ = false;
     const bool is_new_epoch = epoch_ != core_.session.get_epoch();
     if (is_new_epoch) is_queued_at_server_ = false;
@@ -350,7 +350,7 @@ class AcquireOperation final : public LockOperation {
     }
   }
 
-  void encode_read(nfs::CompoundBuilder& builder) {
+  void encode_read(CallBuilder& builder) {
     const bool may_read = callback_ && phase_ == Phase::kAcquire && !is_downgrade();
     is_read_encoded_ = may_read && read_;
     record_ =

@@ -6,7 +6,7 @@
 #include "client/delegation/delegation.h"
 #include "client/delegation/handoff.h"
 #include "client/delegation/range_delegation.h"
-#include "client/model/pending_changes.h"
+#include "client/fencing/write_fence.h"
 
 namespace rangefs::client {
 namespace {
@@ -180,15 +180,17 @@ void LockOperation::hold_position() {
   queue.splice(std::find_if(queue.begin(), queue.end(), is_later), queue, position_);
 }
 
-void LockOperation::wait_for_guarded_changes() {
-  PendingChanges& changes = get_pending_changes(core_);
-  if (changes.is_empty() || !(is_release() || is_downgrade())) return;
+void LockOperation::wait_for_guarded_mutations() {
+  WriteFence& fence = get_write_fence(core_);
+  if (!fence.has_pending_mutations() || !(is_release() || is_downgrade())) return;
   ++hold_count_;
-  changes.call_after_guarded_changes({&core_, open_->file, lock_.owner, lock_.range},
-                                     [self = share(this)] {
-                                       --self->hold_count_;
-                                       self->core_.schedule_advance(self->file_);
-                                     });
+  fence.call_after_guarded_mutations(
+      {&core_, open_->file, lock_.owner, lock_.range},
+      [self = share(this)] {
+        --self->hold_count_;
+        self->core_.schedule_advance(self->file_);
+      },
+      get_max_guarded_serial());
 }
 
 bool LockOperation::is_downgrade() const {
@@ -206,7 +208,7 @@ bool LockOperation::require_commit() {
   return false;
 }
 
-bool LockOperation::encode(nfs::CompoundBuilder& builder) {
+bool LockOperation::encode(CallBuilder& builder) {
   end_attempt();
   if (file_.final_error) return false;
   if (file_.reopen_count > 0 && defer_during_recovery(core_, &file_, *this)) return false;
@@ -226,7 +228,7 @@ void LockOperation::handle_failure(const Error& error) {
   core_.lose_file(file_, static_cast<nfs::Status>(error.nfs_status));
 }
 
-bool LockOperation::encode_changes(nfs::CompoundBuilder& builder) {
+bool LockOperation::encode_changes(CallBuilder& builder) {
   const bool is_last_compound = changes_.encode(core_, file_, builder);
   if (changes_.get_encoded_count() == 0) return false;
   is_delegation_requested_ = is_last_compound && is_delegation_request_due(core_, file_) &&
@@ -258,7 +260,7 @@ void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOpe
         queue.begin(), queue.end(), [&](const auto& other) { return other.get() == predecessor; }));
   }
   file.locks.disable_fast_path();
-  operation->wait_for_guarded_changes();
+  operation->wait_for_guarded_mutations();
   queue.insert(position, std::move(operation));
   core.schedule_advance(file);
 }

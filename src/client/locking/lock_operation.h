@@ -51,13 +51,13 @@ class LockOperation : public Request {
   [[nodiscard]] virtual bool is_pending() const { return state_ != State::kDone; }
 
   /// Holds the operation back while a lock that it ends or weakens may guard a pending change.
-  void wait_for_guarded_changes();
+  void wait_for_guarded_mutations();
   [[nodiscard]] bool is_held_back() const { return hold_count_ > 0 && state_ != State::kDone; }
 
   /// `position` is this operation's in `FileState::lock_operations`.
   void submit_to_session(LockOperationList::iterator position);
   void handle_failure(const Error& error) final;
-  bool encode(nfs::CompoundBuilder& builder) final;
+  bool encode(CallBuilder& builder) final;
   void handle_reply(Reply& reply) final;
 
   [[nodiscard]] State get_state() const { return state_; }
@@ -70,10 +70,12 @@ class LockOperation : public Request {
 
  protected:
   /// As the methods of Request, for a live file, after PUTFH.
-  virtual bool encode_operations(nfs::CompoundBuilder& builder) = 0;
+  virtual bool encode_operations(CallBuilder& builder) = 0;
   virtual void handle_results(Reply& reply) = 0;
   /// No request of the operation is in flight any more. Also called for a retired file.
   virtual void end_attempt() {}
+  /// The operation does not wait for mutations with a higher serial, such as its own.
+  [[nodiscard]] virtual uint64_t get_max_guarded_serial() const { return UINT64_MAX; }
 
   /// Leaving kSubmitted puts the operation behind the waiting ones, so that its owner's other
   /// operations on the range take their turn.
@@ -88,7 +90,7 @@ class LockOperation : public Request {
   [[nodiscard]] bool is_downgrade() const;
   [[nodiscard]] bool overlaps_submitted_operation() const;
   /// Encodes `changes_`, and a request for a delegation if one is due.
-  bool encode_changes(nfs::CompoundBuilder& builder);
+  bool encode_changes(CallBuilder& builder);
   bool decode_changes(Reply& reply);
   [[nodiscard]] LockTable& get_table() const { return file_.locks.take_contents().table; }
 

@@ -72,7 +72,7 @@ class ReleaseOperation final : public LockOperation {
     return get_table().find_first_lock(lock_.owner, lock_.range).has_value();
   }
 
-  bool encode_operations(nfs::CompoundBuilder& builder) override {
+  bool encode_operations(CallBuilder& builder) override {
     if (!std::exchange(is_planned_, true)) {
       if (!callback_ && holds_locks()) {
         set_state(State::kDone);
@@ -139,7 +139,7 @@ class TestOperation final : public LockOperation {
             parse_process_id(owner_name), std::string{owner_name}};
   }
 
-  bool encode_operations(nfs::CompoundBuilder& builder) override {
+  bool encode_operations(CallBuilder& builder) override {
     ++core_.statistics.lock_message_count;
     builder.add_operations(nfs::LockTArgs{
         .type = lock_.kind == LockKind::kShared ? nfs::LockType::kRead : nfs::LockType::kWrite,

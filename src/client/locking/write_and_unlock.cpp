@@ -2,10 +2,10 @@
 
 #include "client/data/transfer.h"
 #include "client/data/write_requests.h"
+#include "client/fencing/mutation.h"
 #include "client/locking/lock_operation.h"
 #include "client/locking/lock_requests.h"
 #include "client/locking/lock_undo.h"
-#include "client/model/pending_changes.h"
 #include "client/session/errors.h"
 
 namespace rangefs::client {
@@ -22,10 +22,11 @@ bool may_combine(const CoreState& core, const FileState& file, LockRange range, 
 /// reclaimed, or nothing has happened and it must.
 class WriteUnlockOperation final : public LockOperation {
  public:
-  WriteUnlockOperation(CoreState& core, const OpenReference& open, const HeldLock& lock,
-                       std::span<const std::byte> data, Stability stability,
+  WriteUnlockOperation(CoreState& core, const MutationToken& token, const OpenReference& open,
+                       const HeldLock& lock, std::span<const std::byte> data, Stability stability,
                        Callback<void> callback)
       : LockOperation(core, open, lock),
+        token_(token),
         data_(data),
         stability_(stability),
         callback_(std::move(callback)) {
@@ -33,12 +34,12 @@ class WriteUnlockOperation final : public LockOperation {
     is_recorded = true;
   }
 
-  /// Call it once the operation is queued, so that it does not wait for its own change.
+  /// Call it once the operation is queued.
   void start_write() {
-    if (!may_combine(core_, file_, lock_.range, data_.size())) return write_separately();
     pin_ = FilePin{core_, open_->file};
-    change_serial_ = get_pending_changes(core_).begin_change(
-        core_, file_, {lock_.range.first, lock_.range.first + data_.size() - 1});
+    if (may_combine(core_, file_, lock_.range, data_.size())) return;
+    end_mutation();
+    write_separately();
   }
 
   [[nodiscard]] bool is_covered_by(const DelegatedBytes& /*delegated*/) const override {
@@ -47,7 +48,7 @@ class WriteUnlockOperation final : public LockOperation {
   void run_locally() override { write_separately(); }
   bool prepare_for_server() override { return require_commit(); }
   void fail_call(const Error& error) override {
-    if (!is_in_flight_) end_change();
+    if (!is_in_flight_) end_mutation();
     // A separate write uses the caller's buffer until it ends.
     if (!is_writing_separately_) complete_once(callback_, tl::make_unexpected(error));
   }
@@ -68,12 +69,14 @@ class WriteUnlockOperation final : public LockOperation {
  private:
   void end_attempt() override {
     is_in_flight_ = false;
-    if (file_.final_error) end_change();
+    if (file_.final_error) end_mutation();
   }
 
-  void end_change() {
-    if (change_serial_ == 0) return;
-    get_pending_changes(core_).end_change(std::exchange(change_serial_, 0));
+  [[nodiscard]] uint64_t get_max_guarded_serial() const override { return token_.get_serial() - 1; }
+
+  void end_mutation() {
+    if (std::exchange(has_mutation_ended_, true)) return;
+    token_.end_mutation();
     pin_.release();
   }
 
@@ -86,13 +89,13 @@ class WriteUnlockOperation final : public LockOperation {
   }
 
   void unlock_separately(const Result<void>& write_result) {
-    end_change();
+    end_mutation();
     if (!write_result) return finish(write_result);
     release_locks(core_, open_, lock_.owner, lock_.range, std::exchange(callback_, nullptr), this);
     set_state(State::kDone);
   }
 
-  bool encode_operations(nfs::CompoundBuilder& builder) override {
+  bool encode_operations(CallBuilder& builder) override {
     if (is_written_) {
       if (encode_changes(builder)) return true;
       finish({});
@@ -112,8 +115,8 @@ class WriteUnlockOperation final : public LockOperation {
     }
     file_.leased_record.reset();
     get_table().release_lock(lock_.owner, lock_.range);
-    builder.add_operations(nfs::WriteArgs{file_.open_stateid, lock_.range.first,
-                                          nfs::Stability::kFileSync, view_data(data_)});
+    token_.add_operation(builder, nfs::WriteArgs{file_.open_stateid, lock_.range.first,
+                                                 nfs::Stability::kFileSync, view_data(data_)});
     is_in_flight_ = true;
     changes_.clear();
     changes_.add_change({lock_.owner, lock_.range, LockAction::kUnlock});
@@ -138,7 +141,7 @@ class WriteUnlockOperation final : public LockOperation {
     is_recorded = false;
     PendingIo untracked_io;
     file_.cache.store_write(untracked_io, lock_.range.first, data_);
-    end_change();
+    end_mutation();
   }
 
   void restore_locks() {
@@ -153,11 +156,12 @@ class WriteUnlockOperation final : public LockOperation {
     complete_once(callback_, std::move(result));
   }
 
+  MutationToken token_;
   std::span<const std::byte> data_;
   Stability stability_;
   Callback<void> callback_;
   FilePin pin_;
-  uint64_t change_serial_ = 0;  // In PendingChanges, until the write has ended.
+  bool has_mutation_ended_ = false;
   bool is_in_flight_ = false;
   bool is_writing_separately_ = false;
   std::vector<HeldLock> released_locks_;  // From the table, when the compound was sent.
@@ -169,9 +173,13 @@ class WriteUnlockOperation final : public LockOperation {
 void start_write_and_unlock(CoreState& core, const OpenReference& open, const HeldLock& lock,
                             std::span<const std::byte> data, Stability stability,
                             Callback<void> callback) {
-  if (auto usable = check_change(core, *open); !usable) return callback(std::move(usable));
-  const auto operation = std::make_shared<WriteUnlockOperation>(core, open, lock, data, stability,
-                                                                std::move(callback));
+  // The mutation ends with the write, before the unlock and so before the call.
+  const Result<MutationToken> token = MutationToken::begin_mutation(
+      core,
+      {open.get(), LockRange::from_length(lock.range.first, data.size()).value_or(lock.range)});
+  if (!token) return callback(tl::make_unexpected(token.error()));
+  const auto operation = std::make_shared<WriteUnlockOperation>(core, *token, open, lock, data,
+                                                                stability, std::move(callback));
   LockUndo::note_call(*open->file, lock.owner, lock.range);
   enqueue_operation(core, *open->file, operation);
   operation->start_write();

@@ -1,6 +1,5 @@
 #include "client/model/file_state.h"
 
-#include "client/model/fence_stamp.h"
 #include "client/session/errors.h"
 
 namespace rangefs::client {
@@ -162,12 +161,6 @@ Result<void> check_open(const CoreState& core, const OpenInstance& open, uint32_
   if ((share_access & ~open.share_access) == 0) return {};
   return make_bad_file_error(share_access == nfs::kShareRead ? "the file is not open for reading"
                                                              : "the file is not open for writing");
-}
-
-Result<void> check_change(const CoreState& core, const OpenInstance& open) {
-  Result<void> usable = check_open(core, open, nfs::kShareWrite);
-  if (!usable || FenceStamp{*core.shared}.permits_change()) return usable;
-  return tl::make_unexpected(make_fence_error());
 }
 
 Error handle_file_status(CoreState& core, FileState& file, nfs::Status status) {

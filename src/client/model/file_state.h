@@ -111,7 +111,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
   size_t reader_count = 0;  ///< Of those opens.
   size_t writer_count = 0;
   TimePoint last_release_time = TimePoint::min();  ///< As in CoreState.
-  bool holds_fence = false;          ///< Its opens count in `SharedState::fence_reference_count`.
+  bool holds_fence = false;                        ///< Its opens are holders of the WriteFence.
   size_t pending_request_count = 0;  ///< Requests other than lock operations that need the open.
   std::vector<Callback<void>> close_callbacks;
   bool has_had_server_locks = false;
@@ -300,9 +300,6 @@ void complete_once(Callback<T>& callback, std::type_identity_t<Result<T>> result
 /// Fails unless `open` is usable and has all of `share_access`.
 [[nodiscard]] Result<void> check_open(const CoreState& core, const OpenInstance& open,
                                       uint32_t share_access = 0);
-
-/// Fails unless `open` is usable for writing, and the client is not fenced.
-[[nodiscard]] Result<void> check_change(const CoreState& core, const OpenInstance& open);
 
 /// Converts the failure of a call that used a stateid of `file`, losing the file if it is revoked.
 [[nodiscard]] Error handle_file_status(CoreState& core, FileState& file, nfs::Status status);

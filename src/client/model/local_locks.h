@@ -27,7 +27,7 @@ class LocalLocks {
     size_t lock_quota = 0;
     /// `LockOwner::process_id` of the owners that gave one.
     absl::flat_hash_map<OwnerId, uint32_t> process_ids;
-    /// The file's entries in PendingChanges, and a range that contains all their bytes.
+    /// The file's entries in WriteFence, and a range that contains all their bytes.
     size_t change_count = 0;
     LockRange changing_range;
   };

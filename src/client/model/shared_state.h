@@ -12,7 +12,7 @@
 namespace rangefs::client {
 
 struct CoreState;
-class PendingChanges;
+class WriteFence;
 
 /// What the cores of one client have in common. All calls of those cores must be serialized, and
 /// the cores must be destroyed together: a call of one can start work in the others.
@@ -26,14 +26,9 @@ struct SharedState {
   size_t uncommitted_byte_count = 0;
   /// The thread that makes the current call does nothing else until that call is complete.
   bool is_caller_blocked = false;
-  std::shared_ptr<PendingChanges> pending_changes;  ///< See `get_pending_changes`.
-  /// The pending changes that a valid lock on other bytes may guard. Any thread may read it.
+  std::shared_ptr<WriteFence> write_fence;  ///< See `get_write_fence`.
+  /// The pending mutations that a valid lock on other bytes may guard. Any thread may read it.
   std::atomic<size_t> indirectly_guarded_count = 0;
-  uint64_t loss_count = 0;  ///< How often the client has been fenced.
-  /// While positive, the client starts no change. It counts the open Files that have lost a lock or
-  /// a write. A client that serves other processes fences each of them itself, so there it counts
-  /// the kLocksLost events that have yet to be delivered. Any thread may decrement it.
-  std::atomic<size_t> fence_reference_count = 0;
   /// Instance tokens, once for each pending request that fences or releases that process.
   std::multiset<std::string> dead_client_tokens;
 };

@@ -12,7 +12,7 @@ class Session::CallCancellation : public Request {
     is_idempotent = true;
   }
 
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     const Slot* const slot = session_.slots_.find_busy_slot(slot_index_);
     if (slot == nullptr || slot->xid != xid_) return false;
     builder.add_operations(nfs::CancelCallArgs{slot_index_, slot->sequence_id});

@@ -24,7 +24,7 @@ class Session::CallResolution : public Request {
     is_idempotent = true;
   }
 
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     const auto& calls = session_.unresolved_calls_;
     encoded_count_ =
         std::min(calls.size(), session_.get_operation_budget(kArgumentSize, kResultSize));

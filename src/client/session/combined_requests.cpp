@@ -9,8 +9,7 @@ constexpr int kMaxIntervalCount = 8;
 
 }  // namespace
 
-void CombinedRequests::encode_request(std::shared_ptr<Request> request,
-                                      nfs::CompoundBuilder& builder) {
+void CombinedRequests::encode_request(std::shared_ptr<Request> request, CallBuilder& builder) {
   const uint32_t previous_count = builder.get_operation_count();
   if (!request->encode(builder)) return;
   members_.push_back({std::move(request), builder.get_operation_count() - previous_count});
@@ -47,7 +46,7 @@ class RequestBatcher::Batch final : public Request {
     is_idempotent = true;  // The results may not fit the server's reply cache.
   }
 
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     sent_requests_.resubmit_requests(batcher_.session_);
     for (auto& request : take_requests())
       sent_requests_.encode_request(std::move(request), builder);

@@ -13,7 +13,7 @@ namespace rangefs::client {
 /// false. Not thread-safe.
 class CombinedRequests {
  public:
-  void encode_request(std::shared_ptr<Request> request, nfs::CompoundBuilder& builder);
+  void encode_request(std::shared_ptr<Request> request, CallBuilder& builder);
   /// `reply` has failed, or is positioned at the results of the first member.
   void handle_reply(Session& session, Reply& reply);
   /// Call if the compound's results will not be read.

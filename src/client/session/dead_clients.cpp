@@ -19,7 +19,7 @@ class Session::DeathCheck final : public Request {
     priority = Priority::kRecovery;
     is_idempotent = true;
   }
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     builder.add_operations(nfs::ListDisconnectedArgs{});
     return true;
   }

@@ -108,6 +108,11 @@ Error convert_status(Status status) {
   return error;
 }
 
+Error make_fence_error() {
+  return {.code = ErrorCode::kLockLost,
+          .detail = "the client makes no change until every file with a lost lock is closed"};
+}
+
 int get_errno(const Error& error) {
   switch (error.code) {
     case ErrorCode::kWouldBlock:

@@ -20,4 +20,7 @@ namespace rangefs::client {
   return status == nfs::Status::kDelay || status == nfs::Status::kGrace;
 }
 
+/// The result of a mutation that the client's WriteFence refuses.
+[[nodiscard]] Error make_fence_error();
+
 }  // namespace rangefs::client

@@ -4,9 +4,9 @@
 #include <string>
 
 #include "base/time.h"
+#include "client/session/call_builder.h"
 #include "rangefs/error.h"
 #include "wire/call_types.h"
-#include "wire/compound_builder.h"
 #include "wire/process_types.h"
 
 namespace rangefs::client {
@@ -78,7 +78,7 @@ class Request : public std::enable_shared_from_this<Request> {
   virtual ~Request() = default;
 
   /// Appends the operations that follow SEQUENCE. Returns false to send nothing.
-  virtual bool encode(nfs::CompoundBuilder& builder) = 0;
+  virtual bool encode(CallBuilder& builder) = 0;
   /// `reply` is positioned after the result of SEQUENCE.
   virtual void handle_reply(Reply& reply) = 0;
   /// Called instead of `handle_reply` if the server rejected the call or the client aborted.

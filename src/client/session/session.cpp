@@ -32,7 +32,7 @@ constexpr size_t kReplyOverhead = 256;
 class Session::Probe : public Request {
  public:
   explicit Probe(Session& session) : session_(session) { priority = Priority::kRecovery; }
-  bool encode(nfs::CompoundBuilder& /*builder*/) override { return true; }
+  bool encode(CallBuilder& /*builder*/) override { return true; }
   void handle_reply(Reply& /*reply*/) override {
     session_.silence_.end_probe();
     // The probe may have overtaken a large write that a slow link has yet to carry.
@@ -166,8 +166,8 @@ bool Session::awaits_shutdown_progress() const {
   return is_destroying_ || (phase_ == Phase::kBound && std::ranges::any_of(slots_, is_counted));
 }
 
-void Session::begin_call(nfs::CompoundBuilder& builder, uint32_t xid,
-                         const EncodedCredentials& caller, uint32_t minor_version) {
+void Session::begin_call(CallBuilder& builder, uint32_t xid, const EncodedCredentials& caller,
+                         uint32_t minor_version) {
   builder.begin_call(xid, {AuthFlavor::kSys, (caller ? caller : default_credentials_)->body},
                      minor_version);
 }
@@ -225,6 +225,8 @@ void Session::send_request(std::shared_ptr<Request> request) {
     slot.call.add_operations(nfs::TagCallArgs{slot.call_serial});
   }
   if (!request->encode(slot.call)) return;
+  RANGEFS_CHECK(request->is_recorded || !slot.call.has_mutation());
+  if (slot.call.is_fenced()) return request->handle_failure(make_fence_error());
   // A server may close the connection instead of answering, and the call would be resent forever.
   if (slot.call.get_size() - kRecordMarkerSize > limits_.max_request_size) {
     return request->handle_failure(convert_status(Status::kReqTooBig));

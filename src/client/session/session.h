@@ -171,7 +171,7 @@ class Session {
   static constexpr uint32_t kXidIndexCount = 2 * kMaxSlotCount;
 
   uint32_t allocate_xid(uint32_t index) { return ++xid_serial_ * kXidIndexCount + index; }
-  void begin_call(nfs::CompoundBuilder& builder, uint32_t xid, const EncodedCredentials& caller,
+  void begin_call(CallBuilder& builder, uint32_t xid, const EncodedCredentials& caller,
                   uint32_t minor_version = 1);
   void encode_call_context(Slot& slot, Request& request);
   void encode_call_age(Slot& slot, Request& request);

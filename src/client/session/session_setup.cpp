@@ -28,7 +28,7 @@ class Session::Negotiation : public Request {
  public:
   explicit Negotiation(Session& session) : session_(session) { priority = Priority::kRecovery; }
 
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     const CoreOptions& options = session_.context_.options;
     builder.add_operations(nfs::ExtensionsArgs{
         nfs::kAllFeatures &
@@ -70,7 +70,7 @@ class Session::ReclaimCompletion : public Request {
     priority = Priority::kRecovery;
   }
 
-  bool encode(nfs::CompoundBuilder& builder) override {
+  bool encode(CallBuilder& builder) override {
     builder.add_operations(nfs::PutRootFhArgs{},
                            nfs::GetAttrArgs{{Attr::kLeaseTime, Attr::kMaxRead, Attr::kMaxWrite}},
                            nfs::ReclaimCompleteArgs{});
@@ -109,7 +109,7 @@ class Session::ReclaimCompletion : public Request {
 
 template <typename Args>
 void Session::send_setup_call(const Args& args, void (Session::*handler)(Reply&)) {
-  nfs::CompoundBuilder builder;
+  CallBuilder builder;
   setup_xid_ = allocate_xid(kMaxSlotCount);
   setup_handler_ = handler;
   begin_call(builder, setup_xid_, nullptr);

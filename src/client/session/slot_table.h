@@ -18,7 +18,7 @@ struct Slot {
   int64_t server_deadline_ns = 0;  ///< Its argument.
   uint64_t call_serial = 0;        ///< Of the TAG_CALL in the call, or 0.
   std::shared_ptr<Request> request;
-  nfs::CompoundBuilder call;
+  CallBuilder call;
   TimerQueue::Key resend_timer;
   std::vector<std::function<void()>> deferred_actions;
 };

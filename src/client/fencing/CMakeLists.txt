@@ -1,0 +1,1 @@
+rangefs_add_library(client_fencing rangefs_client_model)
