@@ -76,8 +76,8 @@ class Disk {
   virtual IoResult<> write_log_mark(std::string_view mark) = 0;
   /// Empty if there is none.
   virtual IoResult<std::string> read_log_mark() = 0;
-  /// Durably replaces a second such value. After a failure, the previous one may remain.
-  virtual void write_log_mark_copy(std::string_view /*mark*/) {}
+  /// Durably replaces a second such value.
+  virtual IoResult<> write_log_mark_copy(std::string_view /*mark*/) { return {}; }
   /// Empty if there is none.
   virtual std::string read_log_mark_copy() { return {}; }
 

@@ -134,16 +134,10 @@ class DataDirectory final : public Disk {
   }
 
   IoResult<> write_log_mark(std::string_view mark) override {
-    auto written = write_fully(log_mark_.get(), 0, mark);
-    if (written && fdatasync(log_mark_.get()) != 0) written = tl::make_unexpected(errno);
-    if (!written)
-      return make_system_error(written.error(), "write", (path_ / kLogMarkName).native());
-    return {};
+    return write_mark_file(log_mark_, kLogMarkName, mark);
   }
-
-  void write_log_mark_copy(std::string_view mark) override {
-    // It may fail on a full disk: an older mark is still true.
-    if (write_fully(log_mark_copy_.get(), 0, mark)) fdatasync(log_mark_copy_.get());
+  IoResult<> write_log_mark_copy(std::string_view mark) override {
+    return write_mark_file(log_mark_copy_, kLogMarkCopyName, mark);
   }
 
   std::string read_log_mark_copy() override {
@@ -205,6 +199,13 @@ class DataDirectory final : public Disk {
   LegacyFiles* get_legacy_files() override { return legacy_.get(); }
 
  private:
+  IoResult<> write_mark_file(const UniqueFd& file, const char* name, std::string_view mark) const {
+    auto written = write_fully(file.get(), 0, mark);
+    if (written && fdatasync(file.get()) != 0) written = tl::make_unexpected(errno);
+    if (!written) return make_system_error(written.error(), "write", (path_ / name).native());
+    return {};
+  }
+
   BlockFiles& select_files(uint64_t offset) {
     return offset < kHistoryOffset ? *block_files_ : *history_files_;
   }
@@ -214,7 +215,7 @@ class DataDirectory final : public Disk {
   const UniqueFd directory_;  ///< Holds the lock.
   const UniqueFd log_;
   const UniqueFd log_mark_;
-  const UniqueFd log_mark_copy_;  ///< Invalid if the disk was too full to create it.
+  const UniqueFd log_mark_copy_;
   const std::unique_ptr<BlockFiles> block_files_;
   const std::unique_ptr<BlockFiles> history_files_;
   CheckpointFile checkpoints_;
@@ -240,6 +241,18 @@ IoResult<> check_directory_is_empty(const fs::path& path) {
   }
   if (error) return make_system_error(error.value(), "list", path.native());
   return {};
+}
+
+/// The result is invalid if a read-only directory lacks the file.
+IoResult<UniqueFd> open_mark_file(const fs::path& path, bool is_read_only) {
+  std::error_code error;
+  if (fs::exists(path, error))
+    return open_path(path, (is_read_only ? O_RDONLY : O_RDWR) | O_NOFOLLOW);
+  if (error) return make_system_error(error.value(), "read", path.native());
+  if (is_read_only) return UniqueFd{};
+  auto file = open_path(path, O_RDWR | O_CREAT | O_NOFOLLOW);
+  if (file) RANGEFS_RETURN_IF_ERROR(sync_path(path.parent_path()));
+  return file;
 }
 
 }  // namespace
@@ -273,14 +286,14 @@ IoResult<std::shared_ptr<Disk>> open_data_directory(const fs::path& path,
     return make_system_error(errno, "set mode 0700 on", path.native());
   }
 
-  const int flags = options.is_read_only ? O_RDONLY : O_RDWR | O_CREAT;
-  auto log = open_path(path / kLogName, flags);
+  auto log = open_path(path / kLogName, options.is_read_only ? O_RDONLY : O_RDWR | O_CREAT);
   RANGEFS_RETURN_IF_ERROR(log);
   // The log works through the page cache on a file system that refuses direct I/O.
   fcntl(log->get(), F_SETFL, O_DIRECT | O_NOATIME);
-  auto log_mark = open_path(path / kLogMarkName, flags);
-  if (options.is_read_only && !fs::exists(path / kLogMarkName, error)) log_mark = UniqueFd{};
+  auto log_mark = open_mark_file(path / kLogMarkName, options.is_read_only);
   RANGEFS_RETURN_IF_ERROR(log_mark);
+  auto log_mark_copy = open_mark_file(path / kLogMarkCopyName, options.is_read_only);
+  RANGEFS_RETURN_IF_ERROR(log_mark_copy);
   if (!options.is_read_only) {
     // Otherwise the directory must exist: it may be a mount point whose file system is absent.
     if (has_legacy_table || lseek(log->get(), 0, SEEK_END) == 0) {
@@ -297,8 +310,7 @@ IoResult<std::shared_ptr<Disk>> open_data_directory(const fs::path& path,
   RANGEFS_RETURN_IF_ERROR(history_files);
   if (!has_legacy_table && !fs::exists(path / LegacyDirectory::kDataName, error)) legacy.reset();
   std::shared_ptr<Disk> disk = std::make_shared<DataDirectory>(
-      path, std::move(*directory), std::move(*log), std::move(*log_mark),
-      open_path(path / kLogMarkCopyName, flags | O_NOFOLLOW).value_or(UniqueFd{}),
+      path, std::move(*directory), std::move(*log), std::move(*log_mark), std::move(*log_mark_copy),
       std::move(*block_files), std::move(*history_files), std::move(legacy), options.is_read_only);
   return options.is_read_only ? make_overlay_disk(disk) : disk;
 }

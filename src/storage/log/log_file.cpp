@@ -247,8 +247,8 @@ IoResult<> LogFile::write_mark(uint64_t log_offset) const {
   return disk_.write_log_mark(encode_mark(log_offset));
 }
 
-void LogFile::write_mark_copy(uint64_t log_offset) const {
-  disk_.write_log_mark_copy(encode_mark(log_offset));
+IoResult<> LogFile::write_mark_copy(uint64_t log_offset) const {
+  return disk_.write_log_mark_copy(encode_mark(log_offset));
 }
 
 std::optional<uint64_t> LogFile::decode_mark(std::string_view mark) const {

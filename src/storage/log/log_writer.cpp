@@ -87,6 +87,10 @@ IoResult<> LogWriter::replay_log(const LogAnchor& anchor) {
   }
   // A killed process may have written its last frame without syncing it.
   RANGEFS_RETURN_IF_ERROR(disk_.sync_log());
+  // A standby acknowledges the replayed frames. This also allocates the mark before the disk fills.
+  if (replayed && options_.has_threads) {
+    RANGEFS_RETURN_IF_ERROR(file_.write_mark_copy(progress_.end_offset));
+  }
   progress_.replay_end_offset = progress_.synced_offset = progress_.end_offset;
   last_position_ = durable_position_ = synced_position_ = last_cursor_.position;
   return {};
@@ -406,9 +410,9 @@ bool LogWriter::sync_frame(Guard& guard) {
   if (failure_ || !unsynced_frame_) return false;
   const uint64_t end_offset = unsynced_frame_->get_end_offset();
   guard.unlock();
-  const auto synced = disk_.sync_log();
+  auto synced = disk_.sync_log();
   // Before any reply, so that damage to an acknowledged frame does not pass for a torn write.
-  if (synced) file_.write_mark_copy(end_offset);
+  if (synced) synced = file_.write_mark_copy(end_offset);
   lock_with_spinning(guard);
   if (!synced) {
     report_failure(guard, synced.error());

@@ -161,8 +161,12 @@ TEST_F(ServerFaultTest, TheReserveTakesSpaceIfFallocateReservesNothing) {
   EXPECT_LT(std::ranges::count(reserve, '\0'), reserve.size() / 100);
 }
 
-TEST_F(ServerFaultTest, AFailedLogSyncStopsTheServerWithoutAReply) {
-  ServerProcess server{make_faulty_options("fdatasync", "/log")};
+class CommitFaultTest : public ServerFaultTest, public testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Files, CommitFaultTest, testing::Values("/log", "/log.mark.copy"),
+                         [](const auto& info) { return info.index == 0 ? "Log" : "MarkCopy"; });
+
+TEST_P(CommitFaultTest, AFailedSyncStopsTheServerWithoutAReply) {
+  ServerProcess server{make_faulty_options("fdatasync", GetParam())};
   const auto client = connect_client(server);
   const auto file = client->open("ledger", {.creation = client::Creation::kCreateNew}).value();
   write_text_file(trigger_path_, "");
@@ -172,7 +176,8 @@ TEST_F(ServerFaultTest, AFailedLogSyncStopsTheServerWithoutAReply) {
     *is_acknowledged = result.has_value();
   });
   EXPECT_EQ(server.get_process().wait_for_exit(), 1);
-  EXPECT_THAT(server.get_process().get_output(), HasSubstr("/log: Input/output error"));
+  EXPECT_THAT(server.get_process().get_output(),
+              HasSubstr(std::string{GetParam()} + ": Input/output error"));
   EXPECT_FALSE(*is_acknowledged);
 
   std::filesystem::remove(trigger_path_);
