@@ -38,7 +38,8 @@ std::string get_advice(const CurrentWait& wait, const PartyName& holder) {
         holder.client_process_id == 0 ? "" : ", or run this command there", remaining_seconds);
   }
   return holder.is_behind_mount && wait.cause == WaitCause::kLock
-             ? "Let the program finish, or end its locks. Other programs on its mount continue."
+             ? "Let the program finish, or end its locks. Its mount then refuses changes until it "
+               "exits."
              : "Let the holder finish, or end all its locks.";
 }
 

@@ -9,7 +9,10 @@
 #include "base/check.h"
 #include "base/unique_fd.h"
 #include "client/driver/connector.h"
+#include "mount/fencing/fence_report.h"
 #include "mount/mount_session.h"
+#include "mount/mountpoint.h"
+#include "mount/process/process_tree.h"
 
 namespace rangefs {
 namespace {
@@ -79,6 +82,42 @@ void run_mount_command(const MountArguments& arguments) {
   throw CLI::RuntimeError(1);
 }
 
+tl::expected<std::vector<std::string>, std::string> list_fence_causes(
+    const std::filesystem::path& mountpoint) {
+  auto records = mount::MountRecord::list_records(mountpoint, geteuid());
+  if (!records) return tl::make_unexpected(records.error());
+  const auto current = std::ranges::find(*records, mount::read_device_number(mountpoint.c_str()),
+                                         &mount::MountRecord::get_device);
+  if (current == records->end()) {
+    return tl::make_unexpected(
+        fmt::format("neither root nor this user has a rangefs mount at {}", mountpoint.native()));
+  }
+  const mount::MountRecord record = *current;
+  records->erase(current);
+  return mount::list_fence_causes(record, *records);
+}
+
+void run_fence_status_command(const std::string& mountpoint) {
+  const auto causes = mount::resolve_mountpoint(mountpoint).and_then(list_fence_causes);
+  if (!causes) {
+    fmt::print(stderr, "rangefs fence-status: {}\n", causes.error());
+    throw CLI::RuntimeError(2);
+  }
+  if (causes->empty()) return fmt::print("{} is not fenced\n", mountpoint);
+  for (const std::string& cause : *causes) {
+    fmt::print("{} is fenced, because {}\n", mountpoint, cause);
+  }
+  throw CLI::RuntimeError(1);
+}
+
+void add_fence_status_command(CLI::App& app) {
+  const auto mountpoint = std::make_shared<std::string>();
+  CLI::App* command = app.add_subcommand(
+      "fence-status", "Name the processes that keep a mount on this host from accepting changes");
+  command->add_option("mountpoint", *mountpoint, "The directory of the mount")->required();
+  command->callback([mountpoint] { run_fence_status_command(*mountpoint); });
+}
+
 }  // namespace
 
 void add_mount_command(CLI::App& app) {
@@ -100,6 +139,7 @@ void add_mount_command(CLI::App& app) {
   command->add_flag("--daemon", arguments->is_daemon,
                     "Continue in the background once mounted, and log to syslog");
   command->callback([arguments] { run_mount_command(*arguments); });
+  add_fence_status_command(app);
 }
 
 }  // namespace rangefs

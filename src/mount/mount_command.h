@@ -4,7 +4,7 @@
 
 namespace rangefs {
 
-/// Adds `rangefs mount`.
+/// Adds `rangefs mount` and `rangefs fence-status`.
 void add_mount_command(CLI::App& app);
 
 }  // namespace rangefs

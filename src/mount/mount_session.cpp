@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
-#include <sys/mount.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 
@@ -17,6 +16,8 @@
 #include "mount/fuse/kernel_channel.h"
 #include "mount/fuse/request_loop.h"
 #include "mount/handlers/file_system.h"
+#include "mount/mountpoint.h"
+#include "mount/process/process_tree.h"
 #include "mount/suspend_monitor.h"
 
 namespace rangefs::mount {
@@ -43,20 +44,21 @@ void log_event(spdlog::logger& logger, const client::Event& event) {
   }
 }
 
-/// Also detaches the remains of a killed mount process, which would otherwise block every restart.
-/// Returns a descriptor of its root, if there is one.
-tl::expected<UniqueFd, std::string> prepare_mountpoint(const std::string& path) {
-  std::error_code error;
-  // Unlike stat, statfs is never answered from the kernel's cache.
-  std::ignore = std::filesystem::space(path, error);
-  UniqueFd killed_root;
-  if (error == std::errc::not_connected || error == std::errc::connection_aborted) {
-    killed_root = UniqueFd{open(path.c_str(), O_PATH | O_CLOEXEC)};
-    umount2(path.c_str(), MNT_DETACH);
-  }
-  if (std::filesystem::is_directory(path, error)) return {std::move(killed_root)};
-  if (!error) error = std::make_error_code(std::errc::not_a_directory);
-  return tl::make_unexpected(fmt::format("mountpoint {}: {}", path, error.message()));
+/// Creates the record of the new mount `device`, and gives `fence` those of its predecessors.
+tl::expected<MountRecord, std::string> register_mount(const std::filesystem::path& mountpoint,
+                                                      dev_t device, uid_t owner_id,
+                                                      FenceFilter& fence) {
+  // In this order, so that of two mounts that start together, at least one finds the other.
+  auto record = MountRecord::create(mountpoint, device);
+  if (!record) return record;
+  auto state = MountStateWriter::create(*record);
+  if (!state) return tl::make_unexpected(state.error());
+  auto predecessors = MountRecord::list_records(mountpoint, owner_id);
+  if (!predecessors) return tl::make_unexpected(predecessors.error());
+  std::erase_if(*predecessors,
+                [&](const MountRecord& other) { return other.get_device() == device; });
+  fence.set_records(std::move(*state), std::move(*predecessors));
+  return record;
 }
 
 /// Returns null, after libfuse has printed the reason, if an option is invalid.
@@ -114,12 +116,17 @@ UniqueFd block_termination_signals() {
 
 tl::expected<void, std::string> run_mount(MountOptions options,
                                           const std::function<void()>& on_mounted) {
-  auto killed_root = prepare_mountpoint(options.mountpoint);
-  if (!killed_root) return tl::make_unexpected(killed_root.error());
+  const auto record_directory = open_record_directory();
+  if (!record_directory) return tl::make_unexpected(record_directory.error());
+  // Once mounted, the resolution of a "." in the path would wait for the request loop.
+  const auto canonical_path = resolve_mountpoint(options.mountpoint);
+  if (!canonical_path) return tl::make_unexpected(canonical_path.error());
+  const auto owner_id = prepare_mountpoint(*canonical_path);
+  if (!owner_id) return tl::make_unexpected(owner_id.error());
   std::signal(SIGPIPE, SIG_IGN);
   raise_priority();  // Before any thread starts.
   // No process has a lock before the file system exists, or after the client has shut down.
-  std::atomic<ProcessFence*> fence = nullptr;
+  std::atomic<FenceFilter*> fence = nullptr;
   std::atomic<Revalidator*> revalidator = nullptr;
   std::atomic<InterruptMonitor*> interrupts = nullptr;
   options.client.on_event = [&fence, &revalidator, &interrupts,
@@ -127,12 +134,12 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     log_event(*logger, event);
     if (Revalidator* listener = revalidator) listener->handle_event(event);
     if (InterruptMonitor* listener = interrupts) listener->handle_event(event);
-    ProcessFence* current = fence;
+    FenceFilter* current = fence;
     if (current != nullptr && event.type == client::EventType::kLocksLost)
       current->handle_lost_file(event);
   };
   options.client.on_process_revoked = [&fence](uint32_t process_id) {
-    if (ProcessFence* current = fence) current->revoke_process(static_cast<pid_t>(process_id));
+    if (FenceFilter* current = fence) current->revoke_process(static_cast<pid_t>(process_id));
   };
   options.client.on_files_changed = [&revalidator](uint32_t group_index) {
     if (Revalidator* current = revalidator) current->handle_notification(group_index);
@@ -162,14 +169,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   // The library's threads already block all signals.
   const UniqueFd signal_descriptor = block_termination_signals();
   Session session(nullptr, fuse_session_destroy);  // Outlives the file system's replies.
-  // Once mounted, the resolution of a "." in the path would wait for the request loop.
-  const auto canonical_path = std::filesystem::weakly_canonical(options.mountpoint);
-  const UniqueFd covered_directory{
-      open(options.mountpoint.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-  UniqueFd predecessor =
-      *killed_root ? std::move(*killed_root) : open_unmounted_predecessor(covered_directory);
   std::optional<dev_t> device;
-  std::optional<dev_t> device_to_fence;
   {
     std::optional<KernelChannel> channel;
     PageInvalidator invalidator;
@@ -180,15 +180,17 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     if (fuse_session_mount(session.get(), options.mountpoint.c_str()) != 0) {
       return tl::make_unexpected(fmt::format("cannot mount at {}", options.mountpoint));
     }
-    device = read_device_number(canonical_path.c_str());
+    device = read_device_number(canonical_path->c_str());
     if (!device) {
       fuse_session_unmount(session.get());
       return tl::make_unexpected(fmt::format("cannot read the device of {}", options.mountpoint));
     }
-    file_system.get_fence().get_lost_locks().set_device(*device);
-    record_mount_device(covered_directory, *device);
-    if (predecessor)
-      file_system.get_fence().get_lost_locks().set_predecessor(std::move(predecessor));
+    const auto record =
+        register_mount(*canonical_path, *device, *owner_id, file_system.get_fence());
+    if (!record) {
+      fuse_session_unmount(session.get());
+      return tl::make_unexpected(record.error());
+    }
     file_system.get_size_refresher().set_device(*device);
     channel.emplace(session.get(), file_system.get_fence(), options.allows_shared_mappings);
     invalidator.set_session(session.get());
@@ -224,13 +226,11 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     invalidator.join_threads();
     loop.join_thread();
     client.shut_down();  // Answers the pending requests.
-    device_to_fence = file_system.get_fence().get_lost_locks().find_device_to_fence();
+    if (!record->may_have_locker()) record->remove();
   }
   // After `umount -l`, the path can lead to another mount.
-  if (read_device_number(canonical_path.c_str()).value_or(*device) != *device) {
+  if (read_device_number(canonical_path->c_str()).value_or(*device) != *device) {
     close_connection(session.get());
-  } else {
-    record_mount_device(covered_directory, device_to_fence);
   }
   fuse_session_unmount(session.get());
   return {};

@@ -1,10 +1,14 @@
-// Which processes of a mount may change files after one of them has lost a lock.
+// The fence of a mount after one of its processes, or of its predecessor, has lost a lock.
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <sys/file.h>
+#include <sys/mount.h>
+
+#include <csignal>
+#include <sstream>
 
 #include "mount/support/mount_fixture.h"
-#include "support/tcp_proxy.h"
 
 namespace rangefs {
 namespace {
@@ -41,6 +45,7 @@ class MountLostLockTest : public MountFixture {
                     agent.make_call(SYS_symlinkat, {path, AT_FDCWD, new_path}),
                     agent.make_call(SYS_linkat, {AT_FDCWD, path, AT_FDCWD, new_path, 0}),
                     agent.make_call(SYS_renameat, {AT_FDCWD, path, AT_FDCWD, new_path}),
+                    agent.make_call(SYS_setxattr, {path, "user.name", "x", 1, 0}),
                     agent.make_call(SYS_unlinkat, {AT_FDCWD, path, 0})}),
                 testing::Each(-EIO));
     EXPECT_EQ(agent.read_text(open_file(agent, path, O_RDONLY).descriptor), "kept");
@@ -48,12 +53,23 @@ class MountLostLockTest : public MountFixture {
   void expect_unfenced(Agent& agent) {
     EXPECT_EQ(agent.write_text(agent.open_file(mount_->get_path()), 0, "kept"), 4);
   }
+  CommandResult get_fence_status() {
+    return run_command({get_program_path(), "fence-status", mount_->get_mountpoint()});
+  }
+  /// Expects that the command and `process`'s log name `agent`.
+  void expect_named(Agent& agent, ChildProcess& process) {
+    const std::string name = fmt::format(" {} (system_call_age)", agent.make_call(SYS_getpid, {}));
+    EXPECT_TRUE(wait_until([&] { return process.get_output().find(name) != std::string::npos; }));
+    const CommandResult status = get_fence_status();
+    EXPECT_EQ(status.exit_code, 1);
+    EXPECT_THAT(status.output, testing::HasSubstr(name));
+  }
 
   MountProcess* mount_ = nullptr;
   MountProcess* other_mount_ = nullptr;
 };
 
-TEST_F(MountLostLockTest, HolderAndItsChildAreFencedUntilItClosesTheFile) {
+TEST_F(MountLostLockTest, EveryProcessIsFencedUntilTheHolderClosesTheFile) {
   Agent& holder = start_agent();
   Agent& child = fork_agent(holder);
   const AgentFile guard = open_file(holder, mount_->get_path("guard"));
@@ -64,43 +80,128 @@ TEST_F(MountLostLockTest, HolderAndItsChildAreFencedUntilItClosesTheFile) {
   revoke_mount(guard);
   expect_fenced(holder);
   expect_fenced(child);
-  expect_unfenced(former_holder.agent);
+  expect_fenced(former_holder.agent);
+  expect_fenced(start_agent());
+  expect_named(holder, mount_->get_process());
   EXPECT_EQ(holder.close_file(guard.descriptor), -EIO);
   expect_unfenced(holder);
   expect_unfenced(child);
+  expect_unfenced(former_holder.agent);
+  EXPECT_TRUE(wait_until([&] { return get_fence_status().exit_code == 0; }));
 }
 
 // As in `exec 9>guard; flock 9; COMMAND`.
-TEST_F(MountLostLockTest, EveryProcessThatSharesTheDescriptionOfAFlockIsFenced) {
+TEST_F(MountLostLockTest, ALostFlockFencesUntilItsLastDescriptorIsClosed) {
   const AgentFile guard = open_file(mount_->get_path("guard"));
   Agent& locker = fork_agent(guard.agent);
   Agent& command = fork_agent(guard.agent);
   ASSERT_EQ(locker.make_call(SYS_flock, {guard.descriptor, LOCK_EX}), 0);
   ASSERT_EQ(locker.close_file(guard.descriptor), 0);
   revoke_mount(guard);
-  const AgentFile next = open_file(mount_->get_path("guard"));
+  const AgentFile next = open_file(mount_->get_path("guard"), O_RDONLY);
   ASSERT_EQ(next.agent.make_call(SYS_flock, {next.descriptor, LOCK_EX}), 0);
   expect_fenced(command);
   expect_fenced(guard.agent);
-  expect_unfenced(fork_agent(next.agent));
   EXPECT_EQ(guard.agent.close_file(guard.descriptor), -EIO);
-  expect_unfenced(guard.agent);
+  expect_fenced(guard.agent);
   expect_fenced(command);
+  expect_named(command, mount_->get_process());
+  EXPECT_EQ(command.close_file(guard.descriptor), -EIO);
+  expect_unfenced(guard.agent);
+  expect_unfenced(next.agent);
 }
 
-using MountCloseTest = MountFixture;
+enum class MountEnd { kKilled, kTerminated, kDetached };
 
-TEST_F(MountCloseTest, CommitsAnUnstableWrite) {
-  TcpProxy proxy{server_->get_address()};
-  MountProcess& mount = start_mount(proxy.get_address());
-  const AgentFile file = open_file(mount.get_path());
-  // The duplicate's close is not the last one, which would commit in the background.
-  const auto duplicate = static_cast<int>(file.agent.make_call(SYS_dup, {file.descriptor}));
-  const size_t call_count = proxy.get_call_count();
-  ASSERT_EQ(file.agent.write_text(duplicate, 0, "kept"), 4);
-  ASSERT_EQ(file.agent.close_file(duplicate), 0);
-  EXPECT_GE(proxy.get_call_count() - call_count, 2) << "WRITE and COMMIT";
-  ASSERT_EQ(file.agent.close_file(file.descriptor), 0);
+void enter_private_mount_namespace() {
+  ASSERT_EQ(unshare(CLONE_NEWNS), 0);
+  ASSERT_EQ(::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
+  // The copies would keep other tests' mounts in use.
+  std::istringstream table{read_text_file("/proc/self/mounts")};
+  for (std::string source, path, type, rest;
+       table >> source >> path >> type && std::getline(table, rest);) {
+    if (type == "fuse.rangefs") umount2(path.c_str(), MNT_DETACH);
+  }
+}
+
+class MountSuccessorTest : public MountLostLockTest, public testing::WithParamInterface<MountEnd> {
+ protected:
+  void SetUp() override {
+    // Another test's new mount namespace would keep a copy of the previous mount in use.
+    if (geteuid() == 0) enter_private_mount_namespace();
+    MountLostLockTest::SetUp();
+  }
+
+  ChildProcess& start_successor() {
+    ChildProcess& process = successor_.emplace(std::vector<std::string>{
+        get_program_path(), "mount", server_->get_address(), mount_->get_mountpoint()});
+    EXPECT_TRUE(
+        wait_until([&] { return process.get_output().find("mounted") != std::string::npos; }));
+    return process;
+  }
+  void end_mount() {
+    if (GetParam() == MountEnd::kDetached) {
+      ASSERT_EQ(umount2(mount_->get_mountpoint().c_str(), MNT_DETACH), 0);
+      return;
+    }
+    mount_->get_process().send_signal(GetParam() == MountEnd::kKilled ? SIGKILL : SIGTERM);
+    mount_->get_process().wait_for_exit();
+  }
+
+ private:
+  std::optional<ChildProcess> successor_;
+};
+
+TEST_P(MountSuccessorTest, IsFencedUntilThePreviousMountsLastClose) {
+  const AgentFile guard = open_file(mount_->get_path("guard"));
+  ASSERT_EQ(guard.try_lock(0), 0);
+  end_mount();
+  ChildProcess& successor = start_successor();
+  Agent& other = start_agent();
+  expect_fenced(other);
+  expect_named(guard.agent, successor);
+  guard.agent.close_file(guard.descriptor);
+  // A running mount must first answer the kernel's RELEASE.
+  ASSERT_TRUE(wait_until([&] { return get_fence_status().exit_code == 0; }));
+  start_mount();  // It can take the previous mount's device number.
+  expect_unfenced(other);
+  mount_->get_process().wait_for_exit();
+}
+
+TEST_P(MountSuccessorTest, IsNotFencedIfNoDescriptorOfALockWasOpen) {
+  const AgentFile log = open_file(mount_->get_path("log"));
+  const AgentFile guard = open_file(mount_->get_path("guard"));
+  ASSERT_EQ(guard.try_lock(0), 0);
+  ASSERT_EQ(guard.agent.close_file(guard.descriptor), 0);
+  end_mount();
+  start_successor();
+  expect_unfenced(log.agent);
+  if (GetParam() != MountEnd::kDetached) return;
+  ASSERT_EQ(log.try_lock(0), 0);
+  expect_fenced(guard.agent);
+}
+
+INSTANTIATE_TEST_SUITE_P(, MountSuccessorTest,
+                         testing::Values(MountEnd::kKilled, MountEnd::kTerminated,
+                                         MountEnd::kDetached));
+
+TEST_F(MountLostLockTest, RefusesToCoverARunningMount) {
+  const CommandResult result = run_command(
+      {get_program_path(), "mount", server_->get_address(), mount_->get_mountpoint(), "--daemon"});
+  EXPECT_EQ(result.exit_code, 1);
+  EXPECT_THAT(result.output, testing::HasSubstr("already mounted"));
+}
+
+TEST_F(MountLostLockTest, RefusesToMountWithoutARecord) {
+  const TemporaryDirectory directory;
+  for (const std::string hidden_path : {"/run", "/sys/class/bdi"}) {
+    const CommandResult result = run_command(
+        {"unshare", "--mount", "sh", "-ec",
+         R"(mount -t tmpfs -o ro tmpfs "$0"; "$1" mount "$2" "$3" --daemon)", hidden_path,
+         get_program_path(), server_->get_address(), directory.get_path()});
+    EXPECT_EQ(result.exit_code, 1);
+    EXPECT_THAT(result.output, testing::HasSubstr(hidden_path));
+  }
 }
 
 }  // namespace

@@ -457,6 +457,8 @@ TEST_F(MappingRevocationTest, RevokedHolderCannotStoreThroughALaterOpen) {
   ASSERT_TRUE(
       wait_until([&] { return revoked.agent.make_call(SYS_fsync, {revoked.descriptor}) != 0; }));
   EXPECT_EQ(revoked.agent.open_file(first_->get_path()), -EIO);
+  // This ends the mount's fence, but not the mapping.
+  EXPECT_EQ(revoked.agent.close_file(revoked.descriptor), -EIO);
 
   Mapping later(first_->get_path(), 12);
   const Mapping reader(first_->get_path(), 12, O_RDONLY);

@@ -36,7 +36,7 @@ class ProcessRevocationTest : public MountFixture {
   }
 };
 
-TEST_F(ProcessRevocationTest, EndsOnlyTheLocksAndCallsOfThatProgram) {
+TEST_F(ProcessRevocationTest, EndsOnlyThatProgramsLocksAndFencesTheMountUntilItsClose) {
   MountProcess& mount = start_mount();
   Agent& waiting_agent = start_agent();
   waiting_agent.set_credentials(54002, 54002);
@@ -70,6 +70,9 @@ TEST_F(ProcessRevocationTest, EndsOnlyTheLocksAndCallsOfThatProgram) {
   EXPECT_EQ(agent.write_text(guarded.descriptor, 0, "late"), -EIO);
   EXPECT_EQ(holder.try_lock(2), -EIO);
   EXPECT_EQ(agent.open_file(mount.get_path()), -EIO);
+  EXPECT_EQ(bystander.agent.write_text(bystander.descriptor, kRecordSize, "mine"), -EIO);
+  agent.close_file(holder.descriptor);
+  EXPECT_EQ(agent.write_text(guarded.descriptor, 0, "late"), -EIO);
   EXPECT_EQ(waiter.try_lock(1), -EAGAIN);
   EXPECT_EQ(bystander.agent.write_text(bystander.descriptor, kRecordSize, "mine"), 4);
 }

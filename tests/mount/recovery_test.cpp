@@ -32,10 +32,10 @@ TEST_F(RecoveryTest, WritesFailAfterLockLoss) {
   EXPECT_EQ(stale.agent.make_call(SYS_fsync, {stale.descriptor}), -EIO);
   EXPECT_EQ(successor.agent.read_text(successor.descriptor), "new");
 
+  EXPECT_EQ(stale.agent.close_file(stale.descriptor), -EIO);
   const auto reopened = open_file(partitioned.get_path());
   EXPECT_EQ(reopened.try_lock(0), -EAGAIN);
   EXPECT_EQ(reopened.agent.read_text(reopened.descriptor), "new");
-  EXPECT_EQ(stale.agent.close_file(stale.descriptor), -EIO);
 }
 
 TEST_F(RecoveryTest, NoLockIsTakenWhileItsHolderAwaitsReclaim) {

@@ -254,10 +254,10 @@ class Checker:
                 self.report_violation("retention", "error without a lease of silence", call)
 
     def is_change_beside_lost_file(self, call):
-        """Whether another thread of the process had yet to close a revoked file."""
+        """Whether the library, or any process of the mount, had yet to close a lost file."""
         return call["operation"] in ("open", "write") and any(
-            close["status"] == "EIO"
-            and get_process(close) == get_process(call)
+            close["status"] in ("EIO", "ENOTCONN", "ECONNABORTED")
+            and close["client"] == call["client"]
             and call["start"] < close["end"]
             and any(fault.start < call["start"] for fault in self.find_revoking_faults(close))
             and not self.is_library_open_after_loss(call, close)

@@ -7,7 +7,7 @@
 #include "mount/coherence/revalidator.h"
 #include "mount/coherence/wal_index_registry.h"
 #include "mount/coherence/write_back_batcher.h"
-#include "mount/fencing/process_fence.h"
+#include "mount/fencing/fence_filter.h"
 #include "mount/fuse/completion_group.h"
 #include "mount/fuse/handle_table.h"
 #include "mount/fuse/interrupt_monitor.h"
@@ -52,7 +52,7 @@ class FileSystem {
 
   /// The session's user data must be a FileSystem.
   static fuse_lowlevel_ops get_operations();
-  ProcessFence& get_fence() { return fence_; }
+  FenceFilter& get_fence() { return fence_; }
   DirectoryCache& get_directory_cache() { return directory_cache_; }
   SizeRefresher& get_size_refresher() { return size_refresher_; }
   Revalidator& get_revalidator() { return revalidator_; }
@@ -354,7 +354,7 @@ class FileSystem {
   DiscardNoticeTable discard_notices_;
   WriteBackBatcher write_back_batcher_{client_, invalidator_, size_refresher_};
   HandleTable<DirectoryStream> directories_;
-  ProcessFence fence_{inodes_, invalidator_};
+  FenceFilter fence_{inodes_, invalidator_};
   InterruptMonitor interrupts_;
 };
 

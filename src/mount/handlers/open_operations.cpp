@@ -84,6 +84,12 @@ void FileSystem::send_open(const std::shared_ptr<Open>& open) {
   const bool is_create = !open->name.empty();
   const auto callback = [=, this](client::Result<client::File> file) {
     interrupts_.finish_request(ticket);
+    // Its mappings would bypass the fence, which admits every write-back.
+    if (file && open->options.access == client::Access::kReadWrite &&
+        fence_.has_stale_request(open->thread.thread_id)) {
+      file->close_async([](const client::Result<void>& /*result*/) {});
+      file = tl::make_unexpected(client::Error{.code = client::ErrorCode::kLockLost});
+    }
     if (!file && credentials_.should_retry(file.error(), *open->options.caller)) {
       return send_open(open);
     }
@@ -114,8 +120,7 @@ void FileSystem::finish_open(const Open& open, client::File file, uint64_t open_
   const auto entry = is_create ? make_entry(open.node_id, open.name, handle.file.get_node())
                                : fuse_entry_param{.ino = open.node_id};
   Inode& inode = inodes_.get_inode(entry.ino);
-  fence_.get_lost_locks().add_description(info.fh, inode.shared_from_this(), handle.file,
-                                          handle.process_id);
+  fence_.add_description(info.fh, inode.shared_from_this(), handle.file);
   if (open.options.truncate) record_truncation(inode, 0);
   if (inode.open_count++ == 0) {
     inode.kernel_size.record_first_open();

@@ -10,10 +10,7 @@
 #include <unistd.h>
 
 #include <filesystem>
-#include <fstream>
-#include <future>
 #include <set>
-#include <thread>
 
 #include "base/process_status.h"
 #include "mount/process/thread_status.h"
@@ -56,20 +53,6 @@ std::vector<ProcessNode> list_ancestry(const ProcessNode& process) {
   return ancestry;
 }
 
-std::vector<pid_t> list_ancestor_ids(pid_t process_id) {
-  std::vector<pid_t> ancestor_ids;
-  while (absl::SimpleAtoi(StatusFile{process_id}.get_field("PPid"), &process_id)) {
-    ancestor_ids.push_back(process_id);
-  }
-  return ancestor_ids;
-}
-
-std::string read_cgroups(pid_t process_id) {
-  std::string text;
-  std::getline(std::ifstream{fmt::format("/proc/{}/cgroup", process_id)}, text, '\0');
-  return text;
-}
-
 std::vector<pid_t> list_process_ids() {
   std::vector<pid_t> process_ids;
   std::error_code error;
@@ -107,13 +90,10 @@ std::vector<OpenDescriptor> list_descriptors(pid_t thread_id, dev_t device) {
   return descriptors;
 }
 
-std::optional<std::vector<OpenDescriptor>> try_list_descriptors(pid_t thread_id, dev_t device,
-                                                                Duration timeout) {
-  std::packaged_task task{[=] { return list_descriptors(thread_id, device); }};
-  auto descriptors = task.get_future();
-  std::thread(std::move(task)).detach();
-  if (descriptors.wait_for(timeout) == std::future_status::timeout) return std::nullopt;
-  return descriptors.get();
+std::optional<FileIdentity> read_file_identity(const char* path) {
+  const auto status = read_cached_status(path);
+  if (!status) return std::nullopt;
+  return FileIdentity{get_device_number(*status), status->stx_ino};
 }
 
 std::optional<dev_t> read_device_number(const char* path) {

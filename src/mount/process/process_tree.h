@@ -26,10 +26,6 @@ struct ProcessNode {
 /// `process`, its parent, and so on.
 [[nodiscard]] std::vector<ProcessNode> list_ancestry(const ProcessNode& process);
 [[nodiscard]] std::vector<pid_t> list_process_ids();
-/// The process's parent, grandparent, and so on. Never waits for one of them.
-[[nodiscard]] std::vector<pid_t> list_ancestor_ids(pid_t process_id);
-/// Empty if there is no such process, or if /proc hides it.
-[[nodiscard]] std::string read_cgroups(pid_t process_id);
 
 struct OpenDescriptor {
   ino_t inode_number = 0;
@@ -40,11 +36,14 @@ struct OpenDescriptor {
 /// The thread's descriptors of regular files on `device`, one for each open file description. Sends
 /// no request to a file system, but can wait for an execve of that process.
 [[nodiscard]] std::vector<OpenDescriptor> list_descriptors(pid_t thread_id, dev_t device);
-/// The same, but no value after `timeout`.
-[[nodiscard]] std::optional<std::vector<OpenDescriptor>> try_list_descriptors(pid_t thread_id,
-                                                                              dev_t device,
-                                                                              Duration timeout);
-/// Sends no request to the file system of `path`.
+
+struct FileIdentity {
+  dev_t device = 0;
+  ino_t inode_number = 0;
+};
+
+/// These send no request to the file system of `path`.
+[[nodiscard]] std::optional<FileIdentity> read_file_identity(const char* path);
 [[nodiscard]] std::optional<dev_t> read_device_number(const char* path);
 
 }  // namespace rangefs::mount

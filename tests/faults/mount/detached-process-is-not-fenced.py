@@ -2,7 +2,7 @@
 """A daemon that a lock holder started overwrites the next holder's data after the lock is lost.
 
 The daemon's parent has exited, and it has closed the locked descriptor. With --control it keeps it.
-With --earlier it detaches before that descriptor is opened.
+With --earlier it detaches before that descriptor is opened. With --pid only the holder is revoked.
 """
 
 import fcntl
@@ -50,7 +50,9 @@ def write_after_revocation():
         if not is_earlier:
             locker.check_code(DAEMON_SOURCE)
         channel.recv(1)
-        deployment.run_admin("revoke", deployment.find_client_id(first)).check_returncode()
+        options = ["--pid", str(locker.process.pid)] if "--pid" in sys.argv else []
+        client_id = deployment.find_client_id(first)
+        deployment.run_admin("revoke", client_id, *options).check_returncode()
         wait_until(lambda: locker.run_code("os.pwrite(guard, b'x', 0)") == "EIO", 60, "the fence")
         fcntl.flock(os.open(second / "guard", os.O_RDWR), fcntl.LOCK_EX)
         write_file(second / "ledger", b"current")

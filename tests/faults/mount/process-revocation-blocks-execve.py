@@ -2,8 +2,8 @@
 """`admin revoke --pid` deadlocks with an execve that closes a locked file.
 
 Reading a process's files in /proc can wait for its execve, so the revocation must not occupy a task
-queue that the FLUSH of an execve needs. Not every kernel waits there: a FIFO over the revoked
-process's `maps` forces the wait. With --control nothing is revoked.
+queue that the FLUSH of an execve needs. Not every kernel waits there: a FIFO over this script's
+`maps`, which the fence's report reads, forces the wait. With --control nothing is revoked.
 """
 
 import os
@@ -32,7 +32,7 @@ def execute_during_revocation():
             arguments = ["revoke", deployment.find_client_id(mount), "--pid", pid]
             fifo_path = os.path.join(deployment.directory, "maps")
             os.mkfifo(fifo_path)
-            subprocess.run(["mount", "--bind", fifo_path, f"/proc/{pid}/maps"], check=True)
+            subprocess.run(["mount", "--bind", fifo_path, f"/proc/{os.getpid()}/maps"], check=True)
             threading.Thread(target=deployment.run_admin, args=arguments, daemon=True).start()
             os.open(fifo_path, os.O_WRONLY)  # Returns when the mount has opened it.
         program.send_code("os.execv('/bin/true', ['true'])")

@@ -58,9 +58,10 @@ def write_through_new_mount():
         wait_until(
             lambda: "ledger" in get_outcome(lambda: os.listdir(local.path)), 20, "the mount answers"
         )
-        write_file(local / "report", b"of a process without an old descriptor")
         job.stdin.write(b"\n")
         assert job.stdout.readline() == b"finished\n"
+        job.wait(60)
+        write_file(local / "report", b"the fence has ended with the job")
         return b"current\n", read_file(second / "ledger")
 
 

@@ -1,0 +1,114 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "base/unique_fd.h"
+#include "mount/fencing/mapping_revocation.h"
+#include "mount/fencing/mount_fence.h"
+#include "mount/fencing/mount_record.h"
+#include "mount/fuse/kernel_channel.h"
+
+namespace rangefs::mount {
+
+/// Applies the MountFence to the kernel's requests, and gives it the library's events.
+///
+/// Also ends the locks of one process, as `rangefs admin revoke --pid` asks. They are released only
+/// after no process of the mount can change anything any more:
+///
+/// 1. They count as lost, which fences the mount. All requests of that process fail with EIO until
+///    it exits, and so do those on the descriptions through which it has locked. Unlocks and closes
+///    still work.
+/// 2. The writable mappings end.
+/// 3. The changes in flight finish.
+///
+/// Thread-safe.
+class FenceFilter final : public RequestFilter {
+ public:
+  FenceFilter(InodeTable& inodes, PageInvalidator& invalidator)
+      : inodes_(inodes), invalidator_(invalidator) {}
+
+  /// Call before the first request. The mount is fenced while one of `predecessors` is active and
+  /// may have a locker.
+  void set_records(MountStateWriter state, std::vector<MountRecord> predecessors);
+  /// Returns at once.
+  void revoke_process(pid_t process_id);
+  /// For a kLocksLost event.
+  void handle_lost_file(const client::Event& event);
+
+  [[nodiscard]] bool admit_request(const fuse_in_header& header) override;
+  [[nodiscard]] bool finish_request(uint64_t unique_id, const void* result) override;
+  /// Whether the thread's pending change or open for writing began before the loss of a lock.
+  [[nodiscard]] bool has_stale_request(pid_t thread_id);
+
+  /// Call before the reply that creates the open file description `file_handle`.
+  void add_description(uint64_t file_handle, std::shared_ptr<Inode> inode, client::File file);
+  /// Call before requesting a lock through the description.
+  void record_lock_request(uint64_t file_handle, const client::File& file, client::LockOwner owner);
+  /// For a lock that was just granted. True means that it is being released, and the call must
+  /// fail.
+  [[nodiscard]] bool release_if_revoked(uint64_t file_handle, client::LockOwner owner);
+  /// Whether the process has closed a descriptor of a description that is still open, and through
+  /// which it has requested an OFD lock or a flock. Another process may then release that lock.
+  [[nodiscard]] bool has_transferred_lock(pid_t process_id);
+  [[nodiscard]] bool may_read_pages(const Inode& inode) { return mappings_.may_read_pages(inode); }
+
+  /// Whether a write or another change of the file, during which the kernel keeps it locked, has
+  /// been pending since before `time`.
+  [[nodiscard]] bool has_change_before(fuse_ino_t node_id, TimePoint time);
+  /// Calls `next` when the pending changes of the file have finished.
+  void call_after_changes(fuse_ino_t node_id, std::function<void()> next);
+
+ private:
+  struct Locker {
+    client::File file;
+    absl::flat_hash_set<pid_t> requester_ids;  ///< Each `LockOwner::process_id` so far.
+    pid_t process_id = 0;                      ///< Of the first request.
+    bool is_revoked = false;
+    std::weak_ptr<CompletionGroup> release;  ///< Releases the owner's locks when it ends.
+  };
+  struct Description {
+    std::shared_ptr<Inode> inode;
+    client::File file;
+    absl::flat_hash_map<uint64_t, Locker> lockers;  ///< By lock owner.
+  };
+  struct RevokedProcess {
+    pid_t process_id = 0;
+    UniqueFd pidfd;                          ///< Closed once the process has exited.
+    std::weak_ptr<CompletionGroup> release;  ///< Of its locks.
+
+    [[nodiscard]] bool has_thread(pid_t thread_id) const;
+  };
+
+  /// These require `mutex_`.
+  void record_close(const FenceRequest& request, uint64_t owner_id);
+  void remove_description(uint64_t file_handle);
+  void remove_lockers(size_t removed_count);
+  void check_predecessors();
+  void remove_exited_processes();
+  [[nodiscard]] bool is_revoked_thread(pid_t thread_id) const;
+  [[nodiscard]] bool has_lost_description(const Inode& inode) const;
+  /// Call after each change of the fence's causes.
+  void schedule_report();
+
+  /// Updates the record and the log. Not for the request loop.
+  void report_causes();
+
+  InodeTable& inodes_;
+  PageInvalidator& invalidator_;
+  MappingRevocation mappings_{invalidator_};
+  std::optional<MountStateWriter> state_;
+  std::mutex mutex_;
+  MountFence fence_;
+  std::vector<MountRecord> predecessors_;
+  std::vector<RevokedProcess> revoked_processes_;
+  absl::flat_hash_map<uint64_t, Description> descriptions_;  ///< By file handle.
+  absl::flat_hash_map<const Inode*, absl::flat_hash_set<uint64_t>> file_handles_by_inode_;
+  /// The descriptions of `has_transferred_lock`, with their lockers.
+  absl::flat_hash_set<std::pair<uint64_t, pid_t>> transferred_locks_;
+  size_t locker_count_ = 0;
+  bool has_published_locker_ = false;
+  bool is_report_scheduled_ = false;
+};
+
+}  // namespace rangefs::mount

@@ -1,0 +1,70 @@
+#include "mount/mountpoint.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <mntent.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+
+#include <cstring>
+#include <memory>
+
+#include "base/unique_fd.h"
+#include "mount/fencing/mount_record.h"
+#include "mount/process/process_tree.h"
+
+namespace rangefs::mount {
+namespace {
+
+namespace fs = std::filesystem;
+
+tl::unexpected<std::string> make_mountpoint_error(const fs::path& path, std::string_view reason) {
+  return tl::make_unexpected(fmt::format("mountpoint {}: {}", path.native(), reason));
+}
+
+bool has_rangefs_mount(const fs::path& mountpoint) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table{setmntent("/proc/self/mounts", "re"),
+                                                    endmntent};
+  while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
+    if (entry->mnt_dir == mountpoint && std::string_view{entry->mnt_type} == "fuse.rangefs") {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+tl::expected<fs::path, std::string> resolve_mountpoint(const fs::path& path) {
+  const UniqueFd directory{open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)};
+  if (!directory) return make_mountpoint_error(path, std::strerror(errno));
+  std::error_code error;
+  fs::path canonical_path =
+      fs::read_symlink(fmt::format("/proc/self/fd/{}", directory.get()), error);
+  if (error) return make_mountpoint_error(path, "/proc/self/fd: " + error.message());
+  return canonical_path;
+}
+
+tl::expected<uid_t, std::string> prepare_mountpoint(const fs::path& mountpoint) {
+  std::error_code error;
+  // Unlike stat, statfs is never answered from the kernel's cache.
+  std::ignore = fs::space(mountpoint, error);
+  if (error == std::errc::not_connected || error == std::errc::connection_aborted) {
+    // A mount without a record may have had locks.
+    if (const auto device = read_device_number(mountpoint.c_str())) {
+      const auto record = MountRecord::create(mountpoint, *device);
+      if (!record) return tl::make_unexpected(record.error());
+    }
+    umount2(mountpoint.c_str(), MNT_DETACH);
+  }
+  struct stat status {};
+  if (stat(mountpoint.c_str(), &status) != 0) {
+    return make_mountpoint_error(mountpoint, std::strerror(errno));
+  }
+  if (has_rangefs_mount(mountpoint)) {
+    return make_mountpoint_error(mountpoint, "rangefs is already mounted there");
+  }
+  return status.st_uid;
+}
+
+}  // namespace rangefs::mount

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <string>
+#include <tl/expected.hpp>
+
+namespace rangefs::mount {
+
+/// The canonical path of the directory `path`. Sends no request to a mount at that path, which can
+/// be dead or waiting for its server. The error is a message for the user.
+[[nodiscard]] tl::expected<std::filesystem::path, std::string> resolve_mountpoint(
+    const std::filesystem::path& path);
+
+/// Detaches the remains of a killed mount process, which would otherwise block every restart. Fails
+/// if a running rangefs mount is at the canonical path `mountpoint`: programs would have
+/// descriptors of both mounts, and a lock on one does not cover the files of the other. Returns the
+/// owner of the directory.
+[[nodiscard]] tl::expected<uid_t, std::string> prepare_mountpoint(
+    const std::filesystem::path& mountpoint);
+
+}  // namespace rangefs::mount
