@@ -26,6 +26,9 @@ struct Error {
   int system_errno = 0;     ///< Set for kFileSystem.
   uint32_t nfs_status = 0;  ///< The server's nfsstat4, or 0 if the library detected the error.
   std::string detail;       ///< The path, address or parameter concerned. May be empty.
+  /// Only with kTimedOut and kCancelled: the call may have created or truncated its file, or its
+  /// lock may stay at the server until the client reaches that again. If false, it had no effect.
+  bool is_outcome_unknown = false;
 };
 
 /// Returns the positive errno value for `error`.

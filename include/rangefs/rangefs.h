@@ -55,6 +55,10 @@ const char* rangefs_get_version(void);
 /* These describe the calling thread's latest failure. The text is valid until its next failure. */
 const char* rangefs_get_error_message(void);
 int rangefs_get_errno(void);
+/* 1 if that failure is a RANGEFS_TIMED_OUT or RANGEFS_CANCELLED after which the call may have
+ * created or truncated its file, or its lock may stay at the server until the client reaches that
+ * again. With those two statuses, 0 means that the call had no effect. */
+int rangefs_is_outcome_unknown(void);
 
 /* Clients */
 

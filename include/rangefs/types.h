@@ -150,8 +150,8 @@ struct NodeSpecification {
 };
 
 /// For a removal, a rename or a new link. The server checks each condition atomically with the
-/// change. Other servers, and rangefs before 0.3.0, fail `no_replace` with EINVAL, complete a
-/// `dry_run` at once, and ignore the rest.
+/// change. Other servers fail `no_replace` with EINVAL, complete a `dry_run` at once, and ignore
+/// the rest.
 struct NameOptions {
   bool no_replace = false;  ///< A rename fails with EEXIST if the target name exists.
   /// If set, a removal fails with ENOTDIR or EISDIR unless the entry's type agrees.
@@ -161,7 +161,7 @@ struct NameOptions {
   bool dry_run = false;                ///< Only waits for those, and changes nothing.
   std::stop_token dry_run_stop_token;  ///< A stop request ends that wait with kCancelled.
   /// Unless 0, a removal or a rename fails with NFS4ERR_NOT_SAME if the directory with this file ID
-  /// has been moved away from the name to be removed or replaced. A server before 0.4.0 ignores it.
+  /// has been moved away from the name to be removed or replaced.
   uint64_t expected_directory_id = 0;
   /// For a mount. Runs under the library's mutex before each attempt. If it returns false, the call
   /// ends with kCancelled.
@@ -212,7 +212,7 @@ struct DirectoryLease {
 
 struct LeasedNode {
   Node node;
-  std::optional<DirectoryLease> lease;  ///< Only for a directory, from rangefs 0.3.0 or later.
+  std::optional<DirectoryLease> lease;  ///< Only for a directory, from a rangefs server.
 };
 
 struct FileSystemUsage {

@@ -18,6 +18,7 @@ from rangefs._errors import (
     GracePeriodError,
     LockConflictError,
     LockLostError,
+    UnknownOutcomeError,
     WaitTimeoutError,
 )
 from rangefs._file import ConflictingLock, File, Lock
@@ -41,5 +42,6 @@ __all__ = [
     "LockLostError",
     "Statistics",
     "TlsOptions",
+    "UnknownOutcomeError",
     "WaitTimeoutError",
 ]

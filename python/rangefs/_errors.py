@@ -17,6 +17,13 @@ class WaitTimeoutError(Error, TimeoutError):
     """The timeout elapsed. No lock was acquired."""
 
 
+class UnknownOutcomeError(WaitTimeoutError):
+    """The timeout elapsed, and the call may have created or truncated its file.
+
+    Its lock, if any, may stay at the server until the client reaches that again.
+    """
+
+
 class DeadlockError(Error):
     """The lock would never be granted: its holders wait for this process. Release and retry."""
 

@@ -10,6 +10,7 @@ from typing import Any
 from rangefs import _errors
 
 OK = 0
+TIMED_OUT = 3
 PENDING = 10
 WAIT_FOREVER = -1
 TO_END = 2**64 - 1
@@ -30,7 +31,7 @@ _SIGNAL_CHECK_INTERVAL_NS = 50_000_000
 _EXCEPTION_TYPES: dict[int, type[OSError]] = {
     1: _errors.LockConflictError,
     2: _errors.GracePeriodError,
-    3: _errors.WaitTimeoutError,
+    TIMED_OUT: _errors.WaitTimeoutError,
     4: _errors.BadFileError,  # A wait is cancelled only by closing its file.
     5: _errors.LockLostError,
     6: _errors.BadFileError,
@@ -114,6 +115,7 @@ def _load_library() -> ctypes.CDLL:
         "get_version": (c_char_p, []),
         "get_error_message": (c_char_p, []),
         "get_errno": (c_int, []),
+        "is_outcome_unknown": (c_int, []),
         "connect": (c_int, [c_char_p, POINTER(ClientOptions), output]),
         "shut_down": (None, [handle]),
         "free_client": (None, [handle]),
@@ -171,6 +173,8 @@ def check_status(status: int) -> None:
     """Raises the exception for a status that the library just returned on this thread."""
     if status != OK:
         message = os.fsdecode(library.rangefs_get_error_message())
+        if status == TIMED_OUT and library.rangefs_is_outcome_unknown():
+            raise _errors.UnknownOutcomeError(library.rangefs_get_errno(), message)
         raise _EXCEPTION_TYPES.get(status, OSError)(library.rangefs_get_errno(), message)
 
 

@@ -15,6 +15,7 @@ uint64_t fork_generation = 0;  // Written only in a new child, which has one thr
 
 thread_local std::string last_error_message;
 thread_local int last_errno = 0;
+thread_local bool is_last_outcome_unknown = false;
 
 rangefs_status convert_error_code(ErrorCode code) {
   switch (code) {
@@ -48,6 +49,7 @@ uint64_t get_fork_generation() { return fork_generation; }
 
 rangefs_status report_error(const client::Error& error) noexcept {
   last_errno = client::get_errno(error);
+  is_last_outcome_unknown = error.is_outcome_unknown;
   try {
     last_error_message = client::format_error(error);
   } catch (const std::bad_alloc&) {
@@ -75,3 +77,5 @@ const char* rangefs_get_version() { return RANGEFS_VERSION; }
 const char* rangefs_get_error_message() { return rangefs::c_api::last_error_message.c_str(); }
 
 int rangefs_get_errno() { return rangefs::c_api::last_errno; }
+
+int rangefs_is_outcome_unknown() { return rangefs::c_api::is_last_outcome_unknown ? 1 : 0; }

@@ -1,7 +1,7 @@
 #pragma once
 
-// The private operations of kFeatureCallRecords, kFeatureResends, kFeatureCancellation and
-// kFeatureCallAge (docs/protocol.md).
+// The private operations for call records, resends, cancellation and the age of a call
+// (docs/protocol.md).
 
 #include "wire/file_types.h"
 

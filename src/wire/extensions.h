@@ -3,7 +3,6 @@
 // Negotiation of the private operations (docs/protocol.md). A client sends one only after the
 // server has accepted its version, and the server sends a private callback only to such a client.
 
-#include <chrono>
 #include <string_view>
 
 #include "wire/opcodes.h"
@@ -45,26 +44,5 @@ struct ExtensionsResult {
   Features features = 0;        ///< Those that both sides have.
   uint64_t max_lock_count = 0;  ///< For this client, including the locks that it grants itself.
 };
-
-// The parts of kExtensionsVersion1 that src/client still tests.
-inline constexpr Features kFeatureManyGroups = 1 << 8;
-inline constexpr Features kFeatureProcesses = 1 << 9;
-inline constexpr Features kFeatureReplacedFiles = 1 << 10;
-inline constexpr Features kFeatureRanges = 1;
-inline constexpr Features kFeatureHandOver = 1 << 1;
-inline constexpr Features kFeatureWildcardRecords = 1 << 30;
-inline constexpr std::chrono::seconds kMaxWildcardRecordAge{3};
-inline constexpr Features kFeatureDirectoryLeases = 1 << 12;
-inline constexpr Features kFeatureDirectoryCaches = 1 << 20;
-inline constexpr Features kFeatureNameFlags = 1 << 13;
-inline constexpr Features kFeatureExpectedDirectory = 1 << 21;
-inline constexpr Features kFeatureCallRecords = 1 << 4;
-inline constexpr Features kFeatureResends = 1 << 5;
-inline constexpr Features kFeatureDeathFence = 1 << 6;
-inline constexpr Features kFeatureCancellation = 1 << 28;
-inline constexpr Features kFeatureCallAge = 1 << 29;
-inline constexpr Features kFeatureLocalWaits = 1 << 14;
-inline constexpr Features kFeatureAppendParts = 1 << 25;
-inline constexpr Features kFeaturePrefetch = 1 << 26;
 
 }  // namespace rangefs::nfs

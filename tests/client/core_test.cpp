@@ -164,7 +164,7 @@ TEST_F(CoreTest, AShutdownThatMeetsARestartEndsOnTheNewServer) {
   EXPECT_EQ(core_.get_statistics().recovery_count, 1);
 }
 
-TEST_F(CoreTest, ProbesSoonerWhileACallIsUnansweredAndUntilAWildcardRecordHasExpired) {
+TEST_F(CoreTest, ProbesSoonerWhileACallIsUnansweredAndUntilItsRecoveryRecordsAreGone) {
   options_.failover_timeout = 1400ms;
   options_.client_owner = "group client";
   ClientCore core{options_, *this};
@@ -185,7 +185,7 @@ TEST_F(CoreTest, ProbesSoonerWhileACallIsUnansweredAndUntilAWildcardRecordHasExp
   PendingResult<void> close;
   core.close(get_value(open.wait_for_result()), now_, close.make_callback());
   while (!close.is_ready()) deliver_next_record();
-  for (const TimePoint end = now_ + nfs::kMaxWildcardRecordAge; now_ < end;) {
+  for (const TimePoint end = now_ + kMaxUnusedRecordAge; now_ < end;) {
     ASSERT_LE(core.get_next_deadline(), now_ + 700ms);
     core.handle_timer(now_ += 700ms);
     ASSERT_FALSE(output_.empty());
@@ -193,6 +193,40 @@ TEST_F(CoreTest, ProbesSoonerWhileACallIsUnansweredAndUntilAWildcardRecordHasExp
   }
   core.handle_timer(now_ += 1s);
   EXPECT_TRUE(output_.empty());
+}
+
+TEST_F(CoreTest, OutcomeOfACancelledLockIsKnownOnceTheServerHasConfirmedIt) {
+  const File other = open_undelegated();
+  get_value(other.lock({get_record(0)}));
+  const OpenReference file = open_ledger({.want_delegation = false});
+  // The first request is denied. The second is granted, and must be undone.
+  for (const uint64_t index : {0, 1}) {
+    PendingResult<Grantor> lock;
+    core_.lock(RequestId{index + 1}, file, {get_record(index)}, now_, lock.make_callback());
+    const std::string reply = receive_record();
+    core_.cancel(RequestId{index + 1}, now_);
+    deliver_record(reply);
+    const Result<Grantor> result = run_until_done(lock);
+    ASSERT_EQ(get_error_code(result), ErrorCode::kCancelled);
+    EXPECT_FALSE(result.error().is_outcome_unknown);
+  }
+  EXPECT_TRUE(other.lock(make_try_lock(get_record(1))));
+}
+
+TEST_F(CoreTest, RefusesAServerWithAnEarlierVersionOfTheExtensions) {
+  ClientCore core{{.client_owner = "second client", .machine_name = "host"}, *this};
+  start_connection(core);
+  const std::string version =
+      encode_xdr(nfs::ResultHeader{nfs::Op::kExtensions, nfs::Status::kOk}) +
+      encode_xdr(nfs::kExtensionsVersion1);
+  while (!core.is_ready() && !core.get_final_error()) {
+    std::string record = receive_record();
+    if (const size_t offset = record.find(version); offset != std::string::npos) {
+      record[offset + version.size() - 1] ^= 1;
+    }
+    core.handle_record(std::as_bytes(std::span{record}), now_);
+  }
+  EXPECT_THAT(format_error(core.get_final_error().value()), testing::HasSubstr("upgrade"));
 }
 
 TEST_F(CoreTest, ConcurrentOpensOfOneOwnerDoNotDenyEachOther) {

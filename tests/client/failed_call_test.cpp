@@ -33,13 +33,69 @@ class FailedCallTest : public ClientFixture {
     ASSERT_TRUE(
         wait_until([&] { return proxy_.get_buffered_byte_count(Direction::kToServer) > 0; }));
     remote_.cancel(id);
-    EXPECT_EQ(get_error_code(open.wait_for_result()), ErrorCode::kCancelled);
+    const Result<File> result = open.wait_for_result();
+    ASSERT_EQ(get_error_code(result), ErrorCode::kCancelled);
+    EXPECT_TRUE(result.error().is_outcome_unknown);
   }
 
   TcpProxy proxy_{server_.get_address()};
   Client& remote_ = connect_client({.addresses = {proxy_.get_address()}});
   Client& local_ = connect_client({.use_delegations = false});
 };
+
+class UnknownOutcomeTest : public FailedCallTest {
+ protected:
+  /// Cancels the call that `start(callback)` begins, once the proxy holds a reply.
+  template <typename T>
+  Error cancel_without_reply(const auto& start) {
+    proxy_.hold_traffic(Direction::kToClient);
+    PendingResult<T> call;
+    const RequestId id = start(call.make_callback());
+    EXPECT_TRUE(
+        wait_until([&] { return proxy_.get_buffered_byte_count(Direction::kToClient) > 0; }));
+    remote_.cancel(id);
+    const Result<T> result = call.wait_for_result();
+    EXPECT_EQ(get_error_code(result), ErrorCode::kCancelled);
+    return result ? Error{} : result.error();
+  }
+  Error cancel_open(const OpenOptions& options) {
+    return cancel_without_reply<File>(
+        [&](auto done) { return remote_.open_async("ledger", options, done); });
+  }
+};
+
+TEST_F(UnknownOutcomeTest, UnansweredCreation) {
+  const Error error = cancel_open({.creation = Creation::kCreateNew});
+  EXPECT_TRUE(error.is_outcome_unknown);
+  EXPECT_THAT(format_error(error), testing::HasSubstr("may have taken effect"));
+}
+
+TEST_F(UnknownOutcomeTest, UnansweredFirstLock) {
+  const File other = open_file(local_);
+  EXPECT_TRUE(cancel_open({.first_lock = LockRequest{}}).is_outcome_unknown);
+}
+
+TEST_F(UnknownOutcomeTest, UnansweredLock) {
+  const File other = open_file(local_);
+  const File file = get_value(remote_.open("ledger", {.want_delegation = false}));
+  EXPECT_TRUE(cancel_without_reply<Grantor>([&](auto done) {
+                return file.lock_async({}, done);
+              }).is_outcome_unknown);
+}
+
+TEST_F(UnknownOutcomeTest, NotForAnOpenWhoseTruncationWasNotSent) {
+  const File other = open_file(local_);
+  EXPECT_FALSE(cancel_open({.truncate = true}).is_outcome_unknown);
+}
+
+TEST_F(UnknownOutcomeTest, NotForAWaitThatWasNeverSent) {
+  const File file = open_file(remote_);
+  ASSERT_EQ(get_value(file.lock({.owner = {1}})), Grantor::kLocal);
+  proxy_.hold_traffic();
+  const Result<Grantor> lock = file.lock({.owner = {2}, .timeout = 1ms});
+  ASSERT_EQ(get_error_code(lock), ErrorCode::kTimedOut);
+  EXPECT_FALSE(lock.error().is_outcome_unknown);
+}
 
 TEST_F(FailedCallTest, TruncationThatTimesOutBehindARangeHolderNeverRuns) {
   const File appender = open_undelegated();

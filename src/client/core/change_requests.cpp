@@ -108,14 +108,8 @@ void watch_data(CoreState& core, const OpenReference& open, Callback<void> callb
   }
   auto& request = submit_query<void>(
       core, open->credentials,
-      [&core, open](CallBuilder& builder) {
-        builder.add_operations(nfs::PutFhArgs{open->file->handle});
-        // After a failover to an older server, a second PUTFH gives a result of the same form.
-        if (core.session.has_feature(nfs::kFeatureChangeReports)) {
-          builder.add_operations(nfs::WatchDataArgs{});
-        } else {
-          builder.add_operations(nfs::PutFhArgs{open->file->handle});
-        }
+      [open](CallBuilder& builder) {
+        builder.add_operations(nfs::PutFhArgs{open->file->handle}, nfs::WatchDataArgs{});
       },
       [](Reply& reply) {
         reply.skip_results(2);

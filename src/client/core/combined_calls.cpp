@@ -5,6 +5,7 @@
 #include "client/locking/lock_undo.h"
 #include "client/locking/write_and_unlock.h"
 #include "client/model/undo_timer.h"
+#include "client/session/errors.h"
 
 namespace rangefs::client {
 namespace {
@@ -62,11 +63,10 @@ class LockAndReadCall : public std::enable_shared_from_this<LockAndReadCall> {
   }
 
   void interrupt_read(const Error& error) {
-    const std::function<void()> report = make_failure_report(error);
     is_interrupted_ = true;
     interruption_.disarm(core_);
-    std::exchange(lock_undo_, nullptr)->restore_locks(core_, open_, report);
-    if (callback_) undo_timer_.start(core_, report);
+    std::exchange(lock_undo_, nullptr)->restore_locks(core_, open_, make_failure_report(error));
+    if (callback_) undo_timer_.start(core_, make_failure_report(mark_outcome(error, true)));
   }
 
   std::function<void()> make_failure_report(const Error& error) {

@@ -29,14 +29,8 @@ class ReleaseRequest final : public Request {
   }
 
   bool encode(CallBuilder& builder) override {
-    const DeathProof& proof = release_->proof;
-    if (release_->cores.size() > 1 ||
-        (proof.group_indexes && core_.session.has_feature(nfs::kFeatureDeathFence))) {
-      // A server without the operation refuses it, which ends the release.
-      builder.add_operations(nfs::FenceDeadArgs{proof.token, release_->unfenced_count == 0});
-    } else {
-      builder.add_operations(nfs::ReleaseDeadArgs{{proof.token}});
-    }
+    builder.add_operations(
+        nfs::FenceDeadArgs{release_->proof.token, release_->unfenced_count == 0});
     return true;
   }
 
@@ -65,8 +59,7 @@ void release_dead_client(CoreState& core, DeathProof proof) {
   std::vector<CoreState*> cores = core.shared->cores;
   std::erase_if(cores, [&](const CoreState* other) {
     return other != &core &&
-           !(proof.group_indexes &&
-             std::ranges::count(*proof.group_indexes, other->options.group_index) > 0);
+           std::ranges::count(proof.group_indexes, other->options.group_index) == 0;
   });
   const size_t unfenced_count = cores.size() > 1 ? cores.size() : 0;
   ReleaseRequest::submit_to_all_cores(

@@ -41,7 +41,7 @@ void lookup_and_lease(CoreState& core, Location location, RecallCursor cursor, c
   submit_query<LeasedNode>(
       core, core.session.encode_credentials(caller),
       [=, &core, location = std::move(location)](CallBuilder& builder) {
-        *attempt = {core.session.has_feature(nfs::kFeatureDirectoryCaches), core.now};
+        *attempt = {core.session.has_extensions(), core.now};
         encode_location(builder, location, component_count);
         if (attempt->has_lease_request) {
           const std::string_view name =

@@ -123,9 +123,8 @@ bool extend_close_run(CoreState& core) {
 
 /// Whether no other client's lock or write can wait for the CLOSE of `file`.
 bool may_defer_close(const CoreState& core, FileState& file) {
-  return core.session.has_feature(nfs::kFeatureHandOver) && !core.final_error &&
-         !file.locks.has_locks() && !file.delegation.is_held() &&
-         file.delegation.get_unconfirmed_handoff() == nullptr &&
+  return core.session.has_extensions() && !core.final_error && !file.locks.has_locks() &&
+         !file.delegation.is_held() && file.delegation.get_unconfirmed_handoff() == nullptr &&
          !file.locks.get_delegated_bytes().has_ranges() && file.ranges.recalled.empty();
 }
 
@@ -293,8 +292,7 @@ bool has_locks_or_writes(const CoreState& core, FileState& file) {
   return file.locks.take_contents().table.get_lock_count() > 0 ||
          core.last_release_time >= core.session.get_lease().get_deadline() ||
          !file.uncommitted.extents.empty() ||
-         (file.uncommitted.write_in_flight_count > 0 &&
-          !core.session.has_feature(nfs::kFeatureCallRecords));
+         (file.uncommitted.write_in_flight_count > 0 && !core.session.has_extensions());
 }
 
 void lose_file(CoreState& core, FileState& file, nfs::Status status) {

@@ -42,7 +42,7 @@ template <typename T>
 void submit_detection_request(CoreState& core, const EncodedCredentials& credentials,
                               typename SimpleRequest<T>::Encoder encoder,
                               typename SimpleRequest<T>::Decoder decoder, Callback<T> callback) {
-  if (!core.session.has_feature(nfs::kFeatureProcesses)) return callback(T{});
+  if (!core.session.has_extensions()) return callback(T{});
   submit_query<T>(core, credentials, std::move(encoder), std::move(decoder), std::move(callback))
       .set_interruption(RequestId{}, kDetectionTimeout);
 }

@@ -174,27 +174,25 @@ void submit_name_change(CoreState& core, const Caller& caller, const NameOptions
   const bool requires_flags = options.no_replace || options.dry_run;
   const uint64_t directory_id = options.expected_directory_id;
   // Shared with the decoder, because a new session can have other features.
-  const auto has_sent_flags = std::make_shared<bool>();
-  const auto has_sent_directory = std::make_shared<bool>();
+  const auto has_extensions = std::make_shared<bool>();
   const auto encode = [=, &core](CallBuilder& builder, const auto& add_change) {
-    *has_sent_directory =
-        directory_id != 0 && core.session.has_feature(nfs::kFeatureExpectedDirectory);
-    if (*has_sent_directory) builder.add_operations(nfs::ExpectDirectoryArgs{directory_id});
-    *has_sent_flags = flags != 0 && core.session.has_feature(nfs::kFeatureNameFlags);
-    if (*has_sent_flags) builder.add_operations(nfs::SetNameFlagsArgs{flags});
-    if (*has_sent_flags || !requires_flags) encoder(builder, add_change);
+    *has_extensions = core.session.has_extensions();
+    if (*has_extensions && directory_id != 0)
+      builder.add_operations(nfs::ExpectDirectoryArgs{directory_id});
+    if (*has_extensions && flags != 0) builder.add_operations(nfs::SetNameFlagsArgs{flags});
+    if (*has_extensions || !requires_flags) encoder(builder, add_change);
   };
   const auto decode = [=, is_dry_run = options.dry_run](Reply& reply) -> Result<T> {
-    if (*has_sent_directory) reply.skip_results(1);
-    if (*has_sent_flags) reply.skip_results(1);
-    if (*has_sent_flags || !requires_flags) return decoder(reply);
+    if (*has_extensions && directory_id != 0) reply.skip_results(1);
+    if (*has_extensions && flags != 0) reply.skip_results(1);
+    if (*has_extensions || !requires_flags) return decoder(reply);
     if (is_dry_run) return {};
     return tl::make_unexpected(make_errno_error(EINVAL, "the server lacks no_replace"));
   };
   const auto apply_options = [&](SimpleRequest<T>& request) {
     if (options.dry_run) request.stop_token = options.dry_run_stop_token;
     request.may_send = options.may_send;
-    request.may_wait = !options.no_wait || !core.session.has_feature(nfs::kFeatureNameFlags);
+    request.may_wait = !options.no_wait || !core.session.has_extensions();
     configure(request);
   };
   const EncodedCredentials credentials = core.session.encode_credentials(caller);

@@ -91,7 +91,7 @@ class OpenRequest final : public Request {
       return false;
     }
     if (options_.is_speculative) {
-      if (!core_.session.has_feature(nfs::kFeatureNameFlags)) {
+      if (!core_.session.has_extensions()) {
         handle_failure(make_errno_error(EAGAIN));
         return false;
       }
@@ -154,6 +154,8 @@ class OpenRequest final : public Request {
     const bool is_created =
         creation_ || (result.attributes_set.has(nfs::Attr::kMode) && attributes.size == 0);
     if (is_created && !options_.first_lock) options_.truncate = false;
+    may_have_effect_ = may_have_effect_ || options_.creation == Creation::kCreateNew ||
+                       result.attributes_set.has(nfs::Attr::kMode);
     // The call may have created the file, so it succeeds if it has not returned and needs no more.
     if (callback_ && is_recorded && cancellation_.error && status == Status::kOk &&
         !options_.first_lock && !options_.truncate && core_.find_file(handle) == nullptr &&
@@ -202,6 +204,7 @@ class OpenRequest final : public Request {
   /// The file was created. Its name may lead to another one by now.
   void handle_recorded_result(const nfs::FindCallResult& result) override {
     end_creation();
+    may_have_effect_ = true;
     if (options_.creation != Creation::kOpenExisting) {
       creation_.emplace(std::exchange(location_, {{std::string{result.created_filehandle}}}),
                         std::exchange(options_.creation, Creation::kOpenExisting));
@@ -293,6 +296,7 @@ class OpenRequest final : public Request {
   /// Fails the call while a step is still in progress. The undo of its lock is queued first: if it
   /// followed that step, it would release the locks that the same owner takes meanwhile.
   void leave_step() {
+    may_have_effect_ = may_have_effect_ || first_lock_ || is_locking_ || is_locked_;
     const auto undo = std::exchange(lock_undo_, nullptr);
     if (undo && (is_locked_ || !undo->is_possible())) undo->restore_locks(core_, open_, [] {});
     report_failure();
@@ -312,7 +316,10 @@ class OpenRequest final : public Request {
 
   void report_failure() {
     undo_timer_.stop(core_);
-    complete_once(callback_, tl::make_unexpected(*cancellation_.error));
+    const bool has_unanswered_mutation = cancellation_.effect_deadline != TimePoint{};
+    complete_once(callback_,
+                  tl::make_unexpected(mark_outcome(*cancellation_.error,
+                                                   may_have_effect_ || has_unanswered_mutation)));
   }
 
   /// Closing the open releases the locks of its private owner, but not those of an explicit one.
@@ -524,9 +531,12 @@ class OpenRequest final : public Request {
 
   void acquire_first_lock() {
     create_lock_undo();
+    is_locking_ = true;
     acquire_lock(
         core_, RequestId{}, open_, *std::exchange(options_.first_lock, std::nullopt),
         [self = share(this)](const Result<Grantor>& grantor) {
+          self->is_locking_ = false;
+          if (!grantor && grantor.error().is_outcome_unknown) self->may_have_effect_ = true;
           if (!grantor) return self->fail_call(grantor.error());
           self->is_locked_ = true;
           if (self->callback_ && self->lock_undo_ && !self->lock_undo_->is_possible()) {
@@ -585,7 +595,9 @@ class OpenRequest final : public Request {
   bool is_creation_fenced_ = false;
   bool is_nonblocking_ = false;
   bool needs_time_reset_ = false;
+  bool is_locking_ = false;
   bool is_locked_ = false;
+  bool may_have_effect_ = false;  // A creation or a lock outlasts a failure of the call.
   bool is_reading_ = false;
   bool awaits_lease_ = false;       // All steps are done.
   uint64_t namespace_version_ = 0;  // When the latest attempt was sent.

@@ -13,8 +13,7 @@ constexpr uint64_t kProbeInterval = 256;
 
 std::optional<LeasedRecord> request_record(CoreState& core, const OpenInstance& open,
                                            LockRange range, CallBuilder& builder) {
-  if (!core.session.has_feature(nfs::kFeaturePrefetch) ||
-      (open.share_access & nfs::kShareRead) == 0 ||
+  if (!core.session.has_extensions() || (open.share_access & nfs::kShareRead) == 0 ||
       range.last - range.first >= nfs::kMaxLeasedRecordSize) {
     return std::nullopt;
   }

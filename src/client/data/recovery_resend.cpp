@@ -31,8 +31,7 @@ class ResendRequest final : public Request {
     const FileState& file = *files_.back();
     builder.add_operations(nfs::PutFhArgs{file.handle});
     // The budget below leaves room for one more operation.
-    has_version_ =
-        file.uncommitted.is_version_known && core_.session.has_feature(nfs::kFeatureResends);
+    has_version_ = file.uncommitted.is_version_known && core_.session.has_extensions();
     if (has_version_) builder.add_operations(file.uncommitted.version);
     const size_t max_count = core_.session.get_operation_budget(kArgumentSize, kResultSize);
     size_t space = core_.session.get_max_io_size();
@@ -82,7 +81,7 @@ class ResendRequest final : public Request {
 
 void restore_unstable_writes(CoreState& core, std::function<void()> on_done) {
   // Other servers refuse writes during their grace period.
-  if (!core.session.has_feature(nfs::kFeatureCallRecords)) return on_done();
+  if (!core.session.has_extensions()) return on_done();
   std::make_shared<ResendRequest>(core, core.list_files(), std::move(on_done))->continue_resend();
 }
 

@@ -239,7 +239,7 @@ void end_write_attempt(CoreState& core, FileState& file, LockRange range, Stabil
 
 void encode_write_version(const CoreState& core, Stability stability, CallBuilder& builder) {
   using nfs::Attr;
-  if (stability == Stability::kUnstable && core.session.has_feature(nfs::kFeatureResends)) {
+  if (stability == Stability::kUnstable && core.session.has_extensions()) {
     builder.add_operations(
         nfs::GetAttrArgs{{Attr::kChange, Attr::kTimeMetadata, Attr::kTimeModify}});
   }
@@ -260,8 +260,7 @@ void record_write(CoreState& core, FileState& file, uint64_t offset, std::string
   if (data.empty()) return;  // Its extent would take the key of the next one that ends at `offset`.
   note_verifier(state, result.verifier);
   nfs::Attributes attributes;
-  if (!core.session.has_feature(nfs::kFeatureResends) ||
-      !remaining_results.take_result(attributes)) {
+  if (!core.session.has_extensions() || !remaining_results.take_result(attributes)) {
     state.is_version_known = false;
   } else if (attributes.change > state.version.change) {
     state.version = {attributes.change, attributes.time_modify, attributes.time_metadata};

@@ -156,8 +156,7 @@ class AppendRequest final : public Request {
         state.write_in_flight_count == 0 && file_->is_delegated ? stability_ : Stability::kStable);
     builder.add_operations(nfs::PutFhArgs{file_->handle});
     const nfs::AppendArgs args{file_->open_stateid, convert_stability(*attempt_), view_data(data_)};
-    if ((options_.expected_size || options_.has_next_part) &&
-        core_.session.has_feature(nfs::kFeatureAppendParts)) {
+    if (options_.expected_size || options_.has_next_part) {
       token_.add_operation(
           builder, nfs::AppendPartArgs{options_.expected_size, options_.has_next_part, args});
     } else {
@@ -201,12 +200,8 @@ class AppendRequest final : public Request {
  private:
   [[nodiscard]] Result<void> check_call() const {
     if (file_->final_error) return tl::make_unexpected(*file_->final_error);
-    if (!core_.session.has_feature(nfs::kFeatureCallRecords)) {
+    if (!core_.session.has_extensions()) {
       return tl::make_unexpected(make_errno_error(EOPNOTSUPP, "the server has no atomic append"));
-    }
-    if (options_.expected_size && !core_.session.has_feature(nfs::kFeatureAppendParts)) {
-      return tl::make_unexpected(
-          make_errno_error(EOPNOTSUPP, "the server has no conditional append"));
     }
     if (data_.size() <= core_.session.get_max_io_size()) return {};
     return tl::make_unexpected(make_errno_error(

@@ -93,7 +93,7 @@ class HandoffRequest final : public DelegationRequest {
  private:
   void begin_return() override {
     file_->delegation.begin_return();
-    is_extended_ = core_.session.has_feature(nfs::kFeatureRanges);
+    is_extended_ = core_.session.has_extensions();
     if (!is_extended_) return changes_.add_locks(file_->locks.take_contents().table);
     transfer_.select_locks(*file_, std::array{LockRange{}});
     range_kind_ = select_kept_kind(core_, *file_);

@@ -138,7 +138,7 @@ class RangeReturnRequest final : public DelegationRequest {
 /// Whether the data of `range` is worth fetching with the grant: it will be read, or has been.
 bool should_prefetch(const CoreState& core, const FileState& file, LockRange range,
                      bool will_read) {
-  return core.session.has_feature(nfs::kFeatureHandOver) && range.last < kMaxFileOffset &&
+  return core.session.has_extensions() && range.last < kMaxFileOffset &&
          range.get_length() <=
              std::min<uint64_t>(kMaxPrefetchSize, core.shared->block_pool.get_capacity_bytes()) &&
          (file.share_access & nfs::kShareRead) != 0 && !file.uncommitted.resend_offset &&
@@ -177,10 +177,10 @@ void note_visited_record(CoreState& core, FileState& file, LockRange record) {
 }
 
 bool may_request_ranges(const CoreState& core, const FileState& file) {
-  return file.ranges.is_wanted && !core.shared->is_suspended &&
-         core.session.has_feature(nfs::kFeatureRanges) && !file.delegation.is_held() &&
-         !is_range_change_pending(file) && file.submitted_lock_operations.empty() &&
-         file.open_count > 0 && file.open_epoch == core.session.get_epoch();
+  return file.ranges.is_wanted && !core.shared->is_suspended && core.session.has_extensions() &&
+         !file.delegation.is_held() && !is_range_change_pending(file) &&
+         file.submitted_lock_operations.empty() && file.open_count > 0 &&
+         file.open_epoch == core.session.get_epoch();
 }
 
 bool may_request_all_ranges(const CoreState& core, const FileState& file) {

@@ -5,20 +5,20 @@
 namespace rangefs::client {
 
 void request_changes(const CoreState& core, const FileState& file, CallBuilder& builder) {
-  if (!core.session.has_feature(nfs::kFeatureRanges)) return;
+  if (!core.session.has_extensions()) return;
   builder.add_operations(nfs::ListChangesArgs{file.validated_change});
 }
 
 void skip_changes(const CoreState& core, Reply& reply) {
   nfs::ListChangesResult changes;
-  if (core.session.has_feature(nfs::kFeatureRanges)) reply.take_result(changes);
+  if (core.session.has_extensions()) reply.take_result(changes);
 }
 
 void apply_changes(const CoreState& core, FileState& file, Reply& reply,
                    const DelegatedBytes& exact_bytes) {
   ++file.delegation_serial;
   nfs::ListChangesResult changes;
-  if (!core.session.has_feature(nfs::kFeatureRanges) || !reply.take_result(changes)) {
+  if (!core.session.has_extensions() || !reply.take_result(changes)) {
     changes = {.ranges = {{0, LockRange::kLastOffset}}};
   }
   // An earlier result in the same compound may have covered these changes.

@@ -203,8 +203,7 @@ ScanAction advance_scan(CoreState& core, const OpenInstance& open, const HeldLoc
   const LockRange record = lock.range;
   if (lock.kind != LockKind::kShared || record.last >= kMaxFileOffset - nfs::kMaxWindowSize ||
       record.get_length() > nfs::kMaxWindowSize / 2 || !file.ranges.is_wanted ||
-      !core.session.has_feature(nfs::kFeaturePrefetch) ||
-      file.locks.get_delegated_bytes().has_exclusive_range()) {
+      !core.session.has_extensions() || file.locks.get_delegated_bytes().has_exclusive_range()) {
     return ScanAction::kNone;
   }
   const bool is_first_lock = get_use_count(file) == 0;

@@ -357,10 +357,8 @@ std::optional<DeathProof> Driver::prove_death(std::string_view name) {
   auto contents = InstanceFile::prove_death(name);
   if (!contents) return std::nullopt;
   DeathProof proof{std::move(contents->token)};
-  if (!contents->groups) return proof;
-  std::vector<uint32_t>& indexes = proof.group_indexes.emplace();
-  if (contents->groups->size() <= 1) return proof;
-  for (const InstanceFile::Group& group : *contents->groups) {
+  if (contents->groups.size() <= 1) return proof;
+  for (const InstanceFile::Group& group : contents->groups) {
     const auto& cores = core_options_.shared_state->cores;
     const auto known = std::ranges::find_if(cores, [&](const CoreState* core) {
       return core->session.get_server_scope() == group.server_scope;
@@ -371,7 +369,7 @@ std::optional<DeathProof> Driver::prove_death(std::string_view name) {
             : parse_addresses(group.addresses)
                   .and_then(std::bind_front(&Driver::find_or_add_channel, this, std::string{}));
     if (!index) return std::nullopt;
-    indexes.push_back(*index);
+    proof.group_indexes.push_back(*index);
   }
   referrals.set_idle_timeouts();
   return proof;

@@ -23,7 +23,7 @@ constexpr time_t kSweepIntervalSeconds = 600;
 constexpr time_t kRetentionSeconds = 3600;
 constexpr mode_t kLiveMode = 0600;
 constexpr mode_t kEndedMode = 0400;
-/// Follows the first line, and precedes the groups in XDR. Version 0.2.0 wrote only that line.
+/// Follows the first line, and precedes the groups in XDR.
 constexpr uint32_t kFormatVersion = 2;
 constexpr off_t kMaxFileSize = 1 << 20;
 
@@ -140,12 +140,10 @@ std::optional<InstanceFile::Contents> InstanceFile::prove_death(std::string_view
   if (!bytes.starts_with(name) || first_line.empty() || !bytes.starts_with(first_line)) {
     return std::nullopt;
   }
-  if (bytes == first_line) return contents;
   XdrReader reader{std::string_view{bytes}.substr(first_line.size())};
   if (reader.read_value<uint32_t>() != kFormatVersion) return std::nullopt;
-  std::vector<Group>& groups = contents.groups.emplace();
   while (!reader.get_remaining().empty()) {
-    if (!reader(groups.emplace_back())) return std::nullopt;
+    if (!reader(contents.groups.emplace_back())) return std::nullopt;
   }
   return contents;
 }

@@ -22,8 +22,7 @@ class InstanceFile {
   };
   struct Contents {
     std::string token;
-    /// Those in which the process has opened or changed files. Absent in a file of version 0.2.0.
-    std::optional<std::vector<Group>> groups;
+    std::vector<Group> groups;  ///< Those in which the process has opened or changed files.
   };
 
   /// Returns null if the host has no usable directory. The client then keeps its locks for a lease.

@@ -59,7 +59,7 @@ class LocalWaitReport final : public Request {
 
 void report_local_wait(CoreState& core, const FileReference& file,
                        std::weak_ptr<LockOperation> operation) {
-  if (!core.session.has_feature(nfs::kFeatureLocalWaits)) return;
+  if (!core.session.has_extensions()) return;
   std::make_shared<LocalWaitReport>(core, file, std::move(operation))->schedule_report();
 }
 

@@ -177,10 +177,16 @@ class AcquireOperation final : public LockOperation {
     if (!callback_) return;
     if (get_state() != State::kSubmitted && !is_queued_at_server_) return fail_call(error);
     end_wait();
-    failure_report_ = [callback = std::exchange(callback_, nullptr), error] {
-      callback(tl::make_unexpected(error));
+    failure_report_ = [this, callback = std::exchange(callback_, nullptr), error] {
+      callback(tl::make_unexpected(mark_outcome(error, may_hold_grant())));
     };
     undo_timer_.start(core_, [self = share(this)] { self->report_failure(); });
+  }
+
+  /// Whether the server has, or may have, granted a part of the call that is not yet undone.
+  [[nodiscard]] bool may_hold_grant() const {
+    return is_in_flight_ || is_withdrawal_pending_ || needs_restore_ || phase_ == Phase::kRestore ||
+           changes_.get_completed_count() > 0;
   }
 
   void report_failure() {

@@ -12,9 +12,9 @@ namespace rangefs::client {
 namespace {
 
 bool may_combine(const CoreState& core, const FileState& file, LockRange range, size_t size) {
-  return core.session.has_feature(nfs::kFeatureCallRecords) && size > 0 &&
-         size <= range.get_length() && size <= core.session.get_max_io_size() &&
-         !file.delegation.is_held() && !file.locks.get_delegated_bytes().overlaps(range);
+  return core.session.has_extensions() && size > 0 && size <= range.get_length() &&
+         size <= core.session.get_max_io_size() && !file.delegation.is_held() &&
+         !file.locks.get_delegated_bytes().overlaps(range);
 }
 
 /// The server executes the LOCKU only once the write and its call record are durable. So after a

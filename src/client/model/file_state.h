@@ -65,7 +65,7 @@ struct UncommittedWrites {
   size_t overriding_change_count = 0;                     ///< See `keep_writes_stable`.
   std::vector<std::function<void()>> drain_waiters;       ///< Until no unstable write is in flight.
   std::shared_ptr<Request> waiting_resend;                ///< Until no write is in flight.
-  /// The file's attributes after the latest of the writes, if the server has kFeatureResends.
+  /// The file's attributes after the latest of the writes, if the server has the extensions.
   nfs::BeginResendArgs version;
   bool is_version_known = true;
 };

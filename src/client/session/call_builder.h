@@ -28,8 +28,8 @@ constexpr bool is_mutation(nfs::Op operation) {
       kAcknowledgeChanges, kCacheDirectory, kLeaseRecord, kListChangedFiles, kListChanges,
       kWatchData,
       // Processes.
-      kFenceDead, kListBlockers, kListDisconnected, kRegisterProcess, kReleaseDead,
-      kReportLocalWait, kReportWaits};
+      kFenceDead, kListBlockers, kListDisconnected, kRegisterProcess, kReportLocalWait,
+      kReportWaits};
   return std::ranges::find(kOtherOperations, operation) == kOtherOperations.end();
 }
 

@@ -34,7 +34,7 @@ class Session::CallCancellation : public Request {
 };
 
 bool Session::cancel_calls(absl::FunctionRef<bool(const Request&)> is_selected) {
-  if (!has_feature(nfs::kFeatureCancellation)) return false;
+  if (!has_extensions()) return false;
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     if (slots_[index].request && is_selected(*slots_[index].request)) {
       submit(std::make_shared<CallCancellation>(*this, index));
@@ -46,9 +46,8 @@ bool Session::cancel_calls(absl::FunctionRef<bool(const Request&)> is_selected) 
 TimePoint Session::start_effect_window(const Request& request) {
   Cancellation* const cancellation = request.cancellation;
   if (cancellation == nullptr || !request.is_recorded) return TimePoint::max();
-  cancellation->effect_deadline = has_feature(nfs::kFeatureCancellation)
-                                      ? context_.now + cancellation->effect_window
-                                      : TimePoint::max();
+  cancellation->effect_deadline =
+      has_extensions() ? context_.now + cancellation->effect_window : TimePoint::max();
   return cancellation->effect_deadline;
 }
 

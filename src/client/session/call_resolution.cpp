@@ -73,7 +73,7 @@ class Session::CallResolution : public Request {
 };
 
 void Session::resolve_calls(std::function<void()> on_done) {
-  if (!has_feature(nfs::kFeatureCallRecords)) abandon_resolution();
+  if (!has_extensions()) abandon_resolution();
   if (unresolved_calls_.empty()) return on_done();
   submit(std::make_shared<CallResolution>(*this, std::move(on_done)));
 }

@@ -46,8 +46,8 @@ struct SharedState;
 struct DeathProof {
   std::string token;  ///< The instance token of wire/process_types.h.
   /// The groups in which it has opened or changed files, as indexes of this client's cores; empty
-  /// if there was only one. Absent for version 0.2.0, which kept no list.
-  std::optional<std::vector<uint32_t>> group_indexes;
+  /// if there was only one.
+  std::vector<uint32_t> group_indexes;
 };
 
 struct CoreOptions {

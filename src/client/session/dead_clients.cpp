@@ -43,7 +43,7 @@ void Session::check_for_dead_clients(const Request& refused_request) {
   if (!first_refusal_time_) first_refusal_time_ = refused_request.send_time;
   if (context_.now < std::min(*first_refusal_time_, refused_request.send_time) + kMinParkedTime ||
       context_.now < last_death_check_time_ + kMinCheckInterval || !context_.options.prove_death ||
-      !has_feature(nfs::kFeatureProcesses)) {
+      !has_extensions()) {
     return;
   }
   last_death_check_time_ = context_.now;

@@ -108,6 +108,12 @@ Error convert_status(Status status) {
   return error;
 }
 
+Error mark_outcome(Error error, bool may_have_effect) {
+  error.is_outcome_unknown = may_have_effect && (error.code == ErrorCode::kTimedOut ||
+                                                 error.code == ErrorCode::kCancelled);
+  return error;
+}
+
 Error make_fence_error() {
   return {.code = ErrorCode::kLockLost,
           .detail = "the client makes no change until every file with a lost lock is closed"};
@@ -139,8 +145,9 @@ int get_errno(const Error& error) {
 }
 
 std::string format_error(const Error& error) {
-  if (error.detail.empty()) return describe_code(error);
-  return fmt::format("{}: {}", error.detail, describe_code(error));
+  return fmt::format("{}{}{}{}", error.detail, error.detail.empty() ? "" : ": ",
+                     describe_code(error),
+                     error.is_outcome_unknown ? ", and the call may have taken effect" : "");
 }
 
 }  // namespace rangefs::client

@@ -20,6 +20,10 @@ namespace rangefs::client {
   return status == nfs::Status::kDelay || status == nfs::Status::kGrace;
 }
 
+/// `error`, with `is_outcome_unknown` set if `may_have_effect` and it is a timeout or a
+/// cancellation.
+[[nodiscard]] Error mark_outcome(Error error, bool may_have_effect);
+
 /// The result of a mutation that the client's WriteFence refuses.
 [[nodiscard]] Error make_fence_error();
 

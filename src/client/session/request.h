@@ -65,7 +65,7 @@ struct Cancellation {
   /// Once set, the session fails the requests with it instead of sending them.
   std::optional<Error> error;
   /// The mutation in flight cannot take effect from then on. The maximum if the server cannot
-  /// enforce a deadline.
+  /// enforce a deadline, and zero if every mutation has had its reply.
   TimePoint effect_deadline;
   /// From the transmission of a mutation to its `effect_deadline`. It grows on a slow connection.
   Duration effect_window = std::chrono::milliseconds{500};

@@ -176,7 +176,7 @@ void Session::encode_call_age(Slot& slot, Request& request) {
   // An outage is not a wait for a recall.
   request.wait_start_time = std::max(request.wait_start_time.value_or(context_.now), connect_time_);
   const Duration age = context_.now - *request.wait_start_time;
-  slot.has_call_age = age >= kMinReportedCallAge && has_feature(nfs::kFeatureCallAge);
+  slot.has_call_age = age >= kMinReportedCallAge && has_extensions();
   if (!slot.has_call_age) return;
   slot.call.add_operations(
       nfs::SetCallAgeArgs{static_cast<uint32_t>(std::min<int64_t>(age / 1ms, UINT32_MAX))});
@@ -187,11 +187,11 @@ void Session::encode_call_context(Slot& slot, Request& request) {
   if (request.priority == Priority::kRecovery) return;
   const auto& groups =
       (request.credentials ? request.credentials : default_credentials_)->all_groups;
-  slot.has_groups = groups && has_feature(nfs::kFeatureManyGroups);
+  slot.has_groups = groups && has_extensions();
   if (slot.has_groups) slot.call.add_operations(*groups);
   encode_call_age(slot, request);
   const TimePoint deadline = std::min(listener_.get_write_deadline(), start_effect_window(request));
-  slot.has_deadline = deadline != TimePoint::max() && has_feature(nfs::kFeatureProcesses);
+  slot.has_deadline = deadline != TimePoint::max() && has_extensions();
   if (!slot.has_deadline) return;
   slot.server_deadline_ns = context_.now < deadline ? server_clock_.convert_deadline(deadline) : 0;
   slot.call.add_operations(nfs::SetDeadlineArgs{slot.server_deadline_ns});
@@ -219,7 +219,7 @@ void Session::send_request(std::shared_ptr<Request> request) {
                                              .cache_this = !request->is_idempotent});
   encode_call_context(slot, *request);
   slot.call_serial = 0;
-  if (request->is_recorded && has_feature(nfs::kFeatureCallRecords)) {
+  if (request->is_recorded && has_extensions()) {
     slot.call_serial =
         request->fixed_call_serial != 0 ? request->fixed_call_serial : allocate_call_serial();
     slot.call.add_operations(nfs::TagCallArgs{slot.call_serial});
@@ -305,7 +305,7 @@ void Session::handle_slot_reply(uint32_t slot_index, Status status, Reply& reply
   const std::shared_ptr<Request> request = release_slot(slot_index);
   if (request->priority != Priority::kRecovery) {
     last_activity_time_ = context_.now;
-    silence_.require_progress_after(context_.now + nfs::kMaxWildcardRecordAge);
+    silence_.require_progress_after(context_.now + kMaxUnusedRecordAge);
   }
   // A client that writes without a pause sends no probe that would reset the timeout.
   if (context_.now < request->send_time + get_silence_timeout() / 2 &&
@@ -426,7 +426,7 @@ void Session::update_lease_state() {
 TimePoint Session::get_probe_time() const {
   if (!is_ready() || silence_.is_probing() || is_destroying_) return TimePoint::max();
   const Duration failover_timeout = context_.options.failover_timeout;
-  // Without an open file, a call or a wildcard record, nobody waits for this client to notice a
+  // Without an open file, a call or a recovery record, nobody waits for this client to notice a
   // failover.
   if (failover_timeout <= Duration::zero() ||
       !(listener_.has_open_files() || has_calls_in_flight() ||

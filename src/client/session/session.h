@@ -131,7 +131,9 @@ class Session {
   /// Identifies the replica group. Empty before the first session.
   [[nodiscard]] const std::string& get_server_scope() const { return server_scope_; }
   [[nodiscard]] bool is_server_rangefs() const { return is_server_rangefs_; }
-  /// Whether the server has this private extension. Known before reclaim starts.
+  /// Whether the server has the private extensions. Known before reclaim starts.
+  [[nodiscard]] bool has_extensions() const { return nfs::has_extensions(features_); }
+  /// The same for one of their options.
   [[nodiscard]] bool has_feature(nfs::Features feature) const { return (features_ & feature) != 0; }
   [[nodiscard]] ChangeNotices& get_change_notices() { return change_notices_; }
   /// Call when a file has been open while the server had no state for it.

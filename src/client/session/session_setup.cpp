@@ -45,6 +45,11 @@ class Session::Negotiation : public Request {
   }
   void handle_reply(Reply& reply) override {
     if (nfs::ExtensionsResult result; reply.take_result(result)) {
+      if (!nfs::has_extensions(result.features)) {
+        return session_.listener_.handle_fatal_error(make_errno_error(
+            EPROTONOSUPPORT,
+            "the server is older than rangefs 0.4.0; upgrade it before its clients"));
+      }
       session_.features_ = result.features;
       session_.change_notices_.is_supported = session_.has_feature(nfs::kFeatureChangeReports);
       if (session_.listener_.has_open_files()) session_.note_unrecorded_changes();
@@ -146,9 +151,9 @@ void Session::handle_namespace_reply(Reply& reply) {
   nfs::NamespaceDescription description;
   if (!reply.take_result(description) || description.volumes.empty()) return start_setup();
   handler(description);
-  // Every server with this operation has the feature. Waits are reported to it, and the first
+  // Every server with this operation has the extensions. Waits are reported to it, and the first
   // report creates the session.
-  features_ = nfs::kFeatureProcesses;
+  features_ = nfs::kExtensionsVersion1;
   is_dormant_ = true;
   drop_connection();
 }
@@ -295,8 +300,8 @@ TimePoint Session::get_idle_deadline() const {
 void Session::destroy_if_idle() {
   if (!on_destroyed_ || is_destroying_ || has_requests()) return;
   if (is_ready()) return start_destruction();
-  // A restarted server would hold other clients' files for the owner of a wildcard record.
-  if (was_ever_ready_ && context_.now < last_activity_time_ + nfs::kMaxWildcardRecordAge) return;
+  // A restarted server would keep the files of this client's recovery records in grace.
+  if (was_ever_ready_ && context_.now < last_activity_time_ + kMaxUnusedRecordAge) return;
   // The client ID is left to expire: it holds no state.
   std::exchange(on_destroyed_, nullptr)();
 }

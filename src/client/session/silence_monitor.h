@@ -7,6 +7,10 @@
 
 namespace rangefs::client {
 
+/// For this long after a client's last call, the server may have recovery records of files that the
+/// client does not have open: it writes some in advance, and removes them without a sync.
+inline constexpr Duration kMaxUnusedRecordAge = std::chrono::seconds{3};
+
 /// Decides when a silent server is probed, and when its connection is dropped. Not thread-safe.
 class SilenceMonitor {
  public:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An open or lock that reports a timeout has had an effect.
+"""An open or lock that has had an effect reports a plain timeout.
 
 The server's replies stop during the call. With --control the requests stop too.
 """
@@ -28,11 +28,11 @@ def check_failed_calls_have_no_effect():
         proxy.forwards_replies.clear()
         if IS_CONTROL:
             proxy.forwards_requests.clear()
-        if caller.receive(4)[0] == "WaitTimeoutError" and observer.run(test):
+        if caller.receive(4)[0] not in ("ok", "UnknownOutcomeError") and observer.run(test):
             effects.append(effect)
         proxy.end_partition()
         caller.receive(2)
-    return not effects, "effects of calls that timed out: []", f"effects: {effects}"
+    return not effects, "effects of calls with a plain timeout: []", f"effects: {effects}"
 
 
 if __name__ == "__main__":
