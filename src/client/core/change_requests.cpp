@@ -65,7 +65,7 @@ class ListRequest final : public Request {
   bool add_reopening_files(ChangedFiles& changed) const {
     const size_t listed_count = changed.files.size();
     for (const auto& [key, file] : core_.files) {
-      if (file->reopen_count == 0) continue;
+      if (file->reopen_count == 0 || file->has_open_in(core_.session.get_epoch())) continue;
       changed.files.push_back({{file->handle, core_.options.group_index}, UINT64_MAX});
     }
     return changed.files.size() > listed_count;

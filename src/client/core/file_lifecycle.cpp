@@ -31,7 +31,7 @@ class CloseRequest : public Request {
   }
 
   bool encode(CallBuilder& builder) override {
-    if (file_->open_epoch != core_.session.get_epoch()) {
+    if (!file_->has_open_in(core_.session.get_epoch())) {
       finish({});
       return false;
     }

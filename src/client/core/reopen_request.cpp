@@ -10,6 +10,8 @@
 namespace rangefs::client {
 namespace {
 
+/// A restored store refuses opens for writing during its grace period, but serves reads. The file
+/// is then opened for reading first, which the later OPEN widens.
 class ReopenRequest final : public Request {
  public:
   ReopenRequest(CoreState& core, FileState& file)
@@ -25,18 +27,23 @@ class ReopenRequest final : public Request {
       return false;
     }
     const std::string owner_name = format_open_owner(file_->serial);
-    builder.add_operations(
-        nfs::PutFhArgs{file_->handle},
-        nfs::OpenArgs{.share_access = file_->share_access | nfs::kWantNoDelegation,
-                      .owner = {core_.session.get_client_id(), owner_name},
-                      .claim = {.type = nfs::ClaimType::kFilehandle}});
+    const uint32_t access = is_opening_for_reading_ ? nfs::kShareRead : file_->share_access;
+    builder.add_operations(nfs::PutFhArgs{file_->handle},
+                           nfs::OpenArgs{.share_access = access | nfs::kWantNoDelegation,
+                                         .owner = {core_.session.get_client_id(), owner_name},
+                                         .claim = {.type = nfs::ClaimType::kFilehandle}});
     return true;
   }
 
   void handle_reply(Reply& reply) override {
     nfs::OpenResult result;
     reply.skip_results(1);
-    if (!reply.take_result(result)) {
+    reply.take_result(result);
+    if (std::exchange(is_opening_for_reading_, false)) return handle_read_open(reply, result);
+    if (reply.get_status() != nfs::Status::kOk) {
+      is_opening_for_reading_ = reply.get_status() == nfs::Status::kGrace &&
+                                !is_read_open_decided_ &&
+                                (file_->share_access & nfs::kShareWrite) != 0;
       if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
       return handle_failure(convert_status(reply.get_status()));
     }
@@ -59,6 +66,19 @@ class ReopenRequest final : public Request {
   }
 
  private:
+  void handle_read_open(const Reply& reply, const nfs::OpenResult& result) {
+    is_read_open_decided_ = !is_transient(reply.get_status());
+    if (reply.get_status() == nfs::Status::kOk) {
+      file_->open_stateid = make_unversioned(result.stateid);
+      file_->read_open_epoch = epoch_;
+      core_.session.note_unrecorded_changes();
+      accept_delegation(core_, file_->handle, result.delegation, reply);
+      if (file_->final_error) close_at_server(core_, file_, nullptr);
+      submit_deferred_requests(core_);
+    }
+    core_.session.retry_later(shared_from_this());
+  }
+
   void finish() {
     pin_.release();
     --file_->reopen_count;
@@ -69,6 +89,8 @@ class ReopenRequest final : public Request {
   FileReference file_;
   FilePin pin_;
   uint64_t epoch_ = core_.session.get_epoch();
+  bool is_opening_for_reading_ = false;  // In the next attempt, or the one in flight.
+  bool is_read_open_decided_ = false;
 };
 
 }  // namespace

@@ -344,9 +344,11 @@ void resend_uncommitted_writes(CoreState& core, FileState& file) {
 }
 
 bool defer_during_recovery(CoreState& core, const FileState* file, Request& request) {
-  const bool is_recovering = file != nullptr
-                                 ? file->uncommitted.resend_offset || file->reopen_count > 0
-                                 : core.resending_file_count > 0;
+  const bool awaits_reopen =
+      file != nullptr && file->reopen_count > 0 &&
+      !(request.is_idempotent && file->has_open_in(core.session.get_epoch()));
+  const bool is_recovering = file != nullptr ? file->uncommitted.resend_offset || awaits_reopen
+                                             : core.resending_file_count > 0;
   if (!is_recovering) return false;
   core.blocked_requests.push_back(request.shared_from_this());
   return true;

@@ -71,7 +71,8 @@ void commit_foreign_writes(CoreState& core, const FileReference& file);
 void resend_uncommitted_writes(CoreState& core, FileState& file);
 
 /// Returns true, and submits `request` later, if the server's copy of `file` is being repaired or
-/// the file is being opened again. A null `file` waits for every repair.
+/// the file is being opened again. A query needs only the open for reading. A null `file` waits for
+/// every repair.
 bool defer_during_recovery(CoreState& core, const FileState* file, Request& request);
 /// Call when a file has recovered. The requests of the others are deferred again.
 void submit_deferred_requests(CoreState& core);

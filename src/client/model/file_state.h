@@ -93,6 +93,11 @@ struct FileState : std::enable_shared_from_this<FileState> {
     return !lock_operations.empty() || !submitted_lock_operations.empty();
   }
 
+  /// Whether the server has an open of the file in `epoch`, at least for reading.
+  [[nodiscard]] bool has_open_in(uint64_t epoch) const {
+    return open_epoch == epoch || read_open_epoch == epoch;
+  }
+
   std::string handle;
   /// Names the open-owner and is part of each lock owner's name, so that state that is being
   /// closed never merges with the state of a later open of the same file.
@@ -102,9 +107,10 @@ struct FileState : std::enable_shared_from_this<FileState> {
   uint32_t share_access = 0;
   /// All stateids have seqid 0, which means the current one (RFC 8881 section 8.2.2).
   nfs::Stateid open_stateid;
-  uint64_t open_epoch = 0;
-  size_t location_hash = 0;  ///< Of the path of the latest open.
-  size_t reopen_count = 0;   ///< Pending requests to open the file again after a revocation.
+  uint64_t open_epoch = 0;  ///< In which the server has the open with all of `share_access`.
+  std::optional<uint64_t> read_open_epoch;  ///< In which a reopen has got read access first.
+  size_t location_hash = 0;                 ///< Of the path of the latest open.
+  size_t reopen_count = 0;  ///< Pending requests to open the file again after a revocation.
   bool server_notifies_waiters = false;
 
   size_t open_count = 0;
