@@ -126,20 +126,21 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   std::signal(SIGPIPE, SIG_IGN);
   raise_priority();  // Before any thread starts.
   // No process has a lock before the file system exists, or after the client has shut down.
-  std::atomic<FenceFilter*> fence = nullptr;
+  std::atomic<FileSystem*> mounted = nullptr;
   std::atomic<Revalidator*> revalidator = nullptr;
   std::atomic<InterruptMonitor*> interrupts = nullptr;
-  options.client.on_event = [&fence, &revalidator, &interrupts,
+  options.client.on_event = [&mounted, &revalidator, &interrupts,
                              logger = spdlog::default_logger()](const client::Event& event) {
     log_event(*logger, event);
     if (Revalidator* listener = revalidator) listener->handle_event(event);
     if (InterruptMonitor* listener = interrupts) listener->handle_event(event);
-    FenceFilter* current = fence;
+    FileSystem* current = mounted;
     if (current != nullptr && event.type == client::EventType::kLocksLost)
       current->handle_lost_file(event);
   };
-  options.client.on_process_revoked = [&fence](uint32_t process_id) {
-    if (FenceFilter* current = fence) current->revoke_process(static_cast<pid_t>(process_id));
+  options.client.on_process_revoked = [&mounted](uint32_t process_id) {
+    if (FileSystem* current = mounted)
+      current->get_fence().revoke_process(static_cast<pid_t>(process_id));
   };
   options.client.on_files_changed = [&revalidator](uint32_t group_index) {
     if (Revalidator* current = revalidator) current->handle_notification(group_index);
@@ -194,7 +195,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     file_system.get_size_refresher().set_device(*device);
     channel.emplace(session.get(), file_system.get_fence(), options.allows_shared_mappings);
     invalidator.set_session(session.get());
-    fence = &file_system.get_fence();
+    mounted = &file_system;
     directory_cache = &file_system.get_directory_cache();
     revalidator = &file_system.get_revalidator();
     interrupts = &file_system.get_interrupt_monitor();

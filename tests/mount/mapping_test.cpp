@@ -462,10 +462,11 @@ TEST_F(MappingRevocationTest, RevokedHolderCannotStoreThroughALaterOpen) {
 
   Mapping later(first_->get_path(), 12);
   const Mapping reader(first_->get_path(), 12, O_RDONLY);
-  ASSERT_EQ(reader.load_text(0), "....");  // Puts the page into the cache.
-  ASSERT_EQ(revoked.agent.make_call(SYS_getrandom, {address, 12, 0}), 12);  // Stores into it.
-  EXPECT_EQ(fsync(later.get_descriptor()), -1);
-  EXPECT_EQ(read_text_file(second_->get_path()), "............");
+  ASSERT_EQ(reader.load_text(0), "....");  // The revoked mapping must not get that page.
+  ASSERT_EQ(revoked.agent.make_call(SYS_getrandom, {address, 12, 0}), -EFAULT);
+  later.store_text(0, "AAAA");
+  EXPECT_EQ(fsync(later.get_descriptor()), 0);
+  EXPECT_EQ(read_text_file(second_->get_path()), "AAAA........");
 }
 
 class MappingWaitTest : public MappingTest {

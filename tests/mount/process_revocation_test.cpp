@@ -89,7 +89,7 @@ TEST_F(ProcessRevocationTest, EndsAWaitOnOneMountForAnInheritedFlock) {
   EXPECT_EQ(child.write_text(holder.descriptor, 0, "late"), -EIO);
 }
 
-TEST_F(ProcessRevocationTest, ProgramCannotStoreIntoItsMappingAfterwards) {
+TEST_F(ProcessRevocationTest, StoresAfterwardsReachNoLockHolder) {
   if (!has_kernel("6.16")) GTEST_SKIP() << "this test needs Linux 6.16";
   MountProcess& mount = start_mapping_mount();
   const AgentFile waiter = open_file(start_mount().get_path());
@@ -98,7 +98,6 @@ TEST_F(ProcessRevocationTest, ProgramCannotStoreIntoItsMappingAfterwards) {
   Agent& agent = holder.agent;
   const int64_t address = agent.make_call(
       SYS_mmap, {0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, holder.descriptor, 0});
-  // The kernel reports a failed page fault of a system call as EFAULT, instead of SIGBUS.
   const TemporaryDirectory directory;
   write_text_file(directory.get_path("source"), "keptlate");
   const int source = agent.open_file(directory.get_path("source"));
@@ -108,16 +107,28 @@ TEST_F(ProcessRevocationTest, ProgramCannotStoreIntoItsMappingAfterwards) {
   run_suggested_command(wait_for_lock_wait());
   EXPECT_EQ(waiter.agent.finish_call(), 0);
 
-  // Another program must not bring the shared page back for it.
   const AgentFile reader = open_file(mount.get_path(), O_RDONLY);
-  const int64_t reader_address =
-      reader.agent.make_call(SYS_mmap, {0, 4096, PROT_READ, MAP_SHARED, reader.descriptor, 0});
-  EXPECT_EQ(reader.agent.make_call(SYS_access, {reader_address, 0}), -EFAULT);
-  EXPECT_EQ(agent.make_call(SYS_read, {source, address, 4}), -EFAULT);
+  const Mapping bystander(mount.get_path(), 4, O_RDONLY);
+  EXPECT_EQ(bystander.load_text(0), "kept");
+  for (const bool is_written_back : {true, false}) {
+    ASSERT_EQ(agent.make_call(SYS_lseek, {source, 4, SEEK_SET}), 4);
+    agent.make_call(SYS_read, {source, address, 4});
+    if (is_written_back) {
+      EXPECT_EQ(agent.make_call(SYS_msync, {address, 4, MS_SYNC}), -EIO);
+    }
+    // The page is shared, so a lock would cover the revoked stores.
+    EXPECT_EQ(reader.try_lock(1, F_RDLCK), -EIO);
+  }
   agent.get_process().send_signal(SIGKILL);
   agent.get_process().wait_for_exit();
   EXPECT_EQ(waiter.agent.read_text(waiter.descriptor), "kept");
-  EXPECT_EQ(Mapping(mount.get_path(), 4).load_text(0), "kept");
+  ASSERT_EQ(waiter.unlock_record(0), 0);
+  ASSERT_EQ(reader.try_lock(0, F_RDLCK), 0);
+  EXPECT_EQ(bystander.load_text(0), "kept");
+  Mapping successor(mount.get_path(), 4);
+  successor.store_text(0, "next");
+  EXPECT_EQ(fsync(successor.get_descriptor()), 0);
+  EXPECT_EQ(waiter.agent.read_text(waiter.descriptor), "next");
 }
 
 TEST_F(ProcessRevocationTest, ReleasesNothingBeforeTheMountAnswersOrItsLeaseEnds) {

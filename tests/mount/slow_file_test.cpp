@@ -29,9 +29,10 @@ class SlowFileTest : public MountFixture {
   MountProcess* jobs_ = nullptr;
 };
 
-TEST_F(SlowFileTest, WriteBackDelaysNoUnlockOfAnotherProcess) {
+TEST_F(SlowFileTest, WaitingWriteBackFailsAnUnlockAndDelaysAClose) {
   const AgentFile other = open_file(jobs_->get_path("other"));
   ASSERT_EQ(other.try_lock(0), 0);
+  const AgentFile competitor = open_file(jobs_->get_path("other"));
   const auto [agent, descriptor] = open_file(jobs_->get_path("slow"));
   const int64_t address = agent.make_call(
       SYS_mmap, {0, kRecordSize, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0});
@@ -41,7 +42,15 @@ TEST_F(SlowFileTest, WriteBackDelaysNoUnlockOfAnotherProcess) {
   agent.start_call(SYS_msync, {address, kRecordSize, MS_SYNC});
   EXPECT_TRUE(agent.is_call_pending());
   other.agent.start_lock(other.descriptor, F_SETLK, 0, F_UNLCK);
-  expect_success_before_resume(other.agent);
+  EXPECT_FALSE(other.agent.is_call_pending(kTestTimeout));
+  EXPECT_EQ(other.agent.finish_call(), -ETIMEDOUT);
+  EXPECT_EQ(competitor.try_lock(0), -EAGAIN);
+  other.agent.start_call(SYS_close, {other.descriptor});
+  EXPECT_TRUE(other.agent.is_call_pending(std::chrono::seconds{6}));
+  EXPECT_EQ(competitor.try_lock(0), -EAGAIN);
+  holder_->get_process().resume();
+  EXPECT_EQ(other.agent.finish_call(), 0);
+  EXPECT_EQ(competitor.wait_for_lock(0), 0);
   EXPECT_EQ(agent.finish_call(), 0);
 }
 

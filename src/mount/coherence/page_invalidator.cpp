@@ -2,6 +2,17 @@
 
 namespace rangefs::mount {
 
+void PageInvalidator::drop_pages(Inode& inode, const std::shared_ptr<CompletionGroup>& completion) {
+  run_task(
+      inode.node_id,
+      [this, file = inode.shared_from_this()] {
+        return invalidate_pages(file->node_id, *file->mapped_file);
+      },
+      [completion](bool is_dropped) {
+        if (completion && !is_dropped) completion->record_error(EIO);
+      });
+}
+
 bool PageInvalidator::invalidate_pages(fuse_ino_t node_id, MappedFile& file) {
   const uint64_t generation = file.begin_invalidation();
   if (!invalidate_range(node_id, 0, /*size=*/0)) return false;

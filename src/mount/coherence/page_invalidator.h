@@ -9,7 +9,8 @@
 #include <mutex>
 #include <thread>
 
-#include "mount/inodes/mapped_file.h"
+#include "mount/fuse/completion_group.h"
+#include "mount/inodes/inode_table.h"
 
 namespace rangefs::mount {
 
@@ -35,6 +36,9 @@ class PageInvalidator {
   [[nodiscard]] static uint64_t get_barrier_queue_id(fuse_ino_t node_id) {
     return node_id | kBarrierQueueFlag;
   }
+  /// Writes back and drops the pages of `inode`, which has been mapped. Keeps `completion`, which
+  /// may be null, until then.
+  void drop_pages(Inode& inode, const std::shared_ptr<CompletionGroup>& completion);
   /// For tasks. They return true when the pages are gone.
   bool invalidate_pages(fuse_ino_t node_id, MappedFile& file);
   bool invalidate_range(fuse_ino_t node_id, off_t offset, off_t size);

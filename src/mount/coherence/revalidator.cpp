@@ -49,6 +49,7 @@ void Revalidator::add_handle(OpenHandle& handle, Inode& inode, uint64_t size, ui
 }
 
 void Revalidator::remove_handle(OpenHandle& handle, Inode& inode) {
+  if (inode.is_detached) return;
   const std::lock_guard lock(mutex_);
   Group& group = groups_[inode.handle.group_index];
   group.handles.erase(handle.position);
@@ -57,6 +58,17 @@ void Revalidator::remove_handle(OpenHandle& handle, Inode& inode) {
   if (!file->second.handles.empty()) return;
   group.stale_filehandles.erase(inode.handle.bytes);
   group.files.erase(file);
+}
+
+bool Revalidator::try_remove_lost_handles(const Inode& inode) {
+  const std::lock_guard lock(mutex_);
+  Group& group = groups_[inode.handle.group_index];
+  const auto& handles = group.files.at(inode.handle.bytes).handles;
+  if (!std::ranges::all_of(handles, &client::File::is_lost, &OpenHandle::file)) return false;
+  for (const OpenHandle* handle : handles) group.handles.erase(handle->position);
+  group.stale_filehandles.erase(inode.handle.bytes);
+  group.files.erase(inode.handle.bytes);
+  return true;
 }
 
 void Revalidator::mark_size_stale(Inode& inode) {
@@ -78,7 +90,7 @@ bool Revalidator::refresh_file(Inode& inode) {
   std::unique_lock lock(mutex_);
   const auto& files = groups_[inode.handle.group_index].files;
   const auto file = files.find(inode.handle.bytes);
-  if (file == files.end()) return false;
+  if (file == files.end() || inode.is_detached) return false;
   const pid_t opener_id = file->second.opener_id;
   lock.unlock();
   if (!refresher_.refresh_size(inode, opener_id)) return false;
@@ -87,6 +99,7 @@ bool Revalidator::refresh_file(Inode& inode) {
 }
 
 bool Revalidator::has_pending_update() {
+  if (store_fence_.is_active()) return true;
   const std::lock_guard lock(mutex_);
   return !slow_updates_.empty() || std::ranges::any_of(groups_, [](const auto& entry) {
     return !entry.second.stale_filehandles.empty() || entry.second.is_applying_stale_sizes;
@@ -153,7 +166,10 @@ void Revalidator::revalidate_files(const Grant& grant, StatusCallback callback) 
   const auto completion =
       std::make_shared<CompletionGroup>([this, locker_id = grant.locker_id,
                                          callback = std::move(callback)](int error_number) mutable {
-        await_slow_updates(locker_id, error_number, std::move(callback));
+        await_slow_updates(
+            locker_id, error_number, [this, callback = std::move(callback)](int result) {
+              result == 0 ? store_fence_.call_when_lowered(callback) : callback(result);
+            });
       });
   std::optional<TimePoint> start_time;
   const auto may_be_inherited = [&](const OpenHandle& other) {

@@ -8,6 +8,7 @@
 
 #include "mount/coherence/page_invalidator.h"
 #include "mount/coherence/size_refresher.h"
+#include "mount/coherence/store_fence.h"
 #include "mount/fuse/completion_group.h"
 #include "mount/inodes/open_handle.h"
 
@@ -18,14 +19,20 @@ namespace rangefs::mount {
 /// applied. A round asks one replica group for its changed files and applies them. Thread-safe.
 class Revalidator {
  public:
-  Revalidator(client::Client& client, PageInvalidator& invalidator, SizeRefresher& refresher)
-      : client_(client), invalidator_(invalidator), refresher_(refresher) {}
+  Revalidator(client::Client& client, PageInvalidator& invalidator, SizeRefresher& refresher,
+              StoreFence& store_fence)
+      : client_(client),
+        invalidator_(invalidator),
+        refresher_(refresher),
+        store_fence_(store_fence) {}
 
   /// Call before an open is sent, and pass the result to `add_handle`.
   [[nodiscard]] uint64_t begin_open() const { return unmatched_report_count_; }
   /// `size` is from the open's reply. `handle` must stay valid until it is removed.
   void add_handle(OpenHandle& handle, Inode& inode, uint64_t size, uint64_t open_token);
   void remove_handle(OpenHandle& handle, Inode& inode);
+  /// If all handles of the open file `inode` are lost, removes them and returns true.
+  [[nodiscard]] bool try_remove_lost_handles(const Inode& inode);
   /// The kernel's size of the open file `inode` is wrong. The next round corrects it.
   void mark_size_stale(Inode& inode);
   /// The same, and starts that round.
@@ -51,6 +58,7 @@ class Revalidator {
     bool may_have_unreported_size = false;  ///< The lock is local, and covers the end of the file.
   };
   /// Calls `callback` once the kernel has all that the lock's earlier holders can have changed.
+  /// Fails with EIO while the StoreFence is raised.
   void revalidate_files(const Grant& grant, StatusCallback callback);
   /// Call when the kernel caches a page. While it has any of a file that is not delegated, the
   /// replica group must keep answering, or its pages are dropped.
@@ -152,6 +160,7 @@ class Revalidator {
   client::Client& client_;
   PageInvalidator& invalidator_;
   SizeRefresher& refresher_;
+  StoreFence& store_fence_;
   /// Of files that were not open. An open of such a file may have been in flight.
   std::atomic<uint64_t> unmatched_report_count_ = 0;
   std::mutex mutex_;

@@ -201,7 +201,7 @@ bool SizeRefresher::try_answer_lookup(fuse_req_t request, fuse_ino_t parent) {
   const client::Handle handle = attempt->handle;
   if (const Inode* inode = attempt->opened_inode) {
     fuse_entry_param entry{};
-    if (inode->open_count > 0) {
+    if (inode->open_count > 0 && !inode->is_detached) {
       entry = {.ino = inodes_.add_reference({handle}).node_id,
                .attr = make_discarded_status(*inode)};
     }

@@ -5,32 +5,41 @@ namespace {
 
 constexpr std::chrono::seconds kWriteBackTimeout{5};
 
-}  // namespace
-
-std::vector<WriteBackBatcher::Callback> WriteBackBatcher::take_callbacks(Batch& batch) {
-  const std::lock_guard lock(mutex_);
-  return std::exchange(batch, std::nullopt).value_or(std::vector<Callback>{});
+/// Returns a callback that forwards only its first call, and then destroys `callback`.
+StatusCallback make_single_use(StatusCallback callback) {
+  const auto is_used = std::make_shared<std::atomic<bool>>();
+  const auto shared = std::make_shared<StatusCallback>(std::move(callback));
+  return [=](int error_number) {
+    if (!is_used->exchange(true)) std::exchange(*shared, nullptr)(error_number);
+  };
 }
 
-void WriteBackBatcher::write_back_file(const std::shared_ptr<Inode>& inode, Callback callback) {
-  std::unique_lock lock(mutex_);
-  const auto [entry, is_new] = unstarted_batches_.try_emplace(inode.get());
-  if (is_new) entry->second = std::make_shared<Batch>(std::in_place);
-  const std::shared_ptr<Batch> batch = entry->second;
-  if (*batch) (*batch)->push_back(std::move(callback));
-  lock.unlock();
-  if (!is_new) return;
-  client_.call_after(kWriteBackTimeout, [=, this] { take_callbacks(*batch); });
+}  // namespace
+
+std::vector<StatusCallback> WriteBackBatcher::take_callbacks(const Inode& inode) {
+  const std::lock_guard lock(mutex_);
+  return std::move(unstarted_callbacks_.extract(&inode).mapped());
+}
+
+void WriteBackBatcher::write_back_file(const std::shared_ptr<Inode>& inode, bool may_time_out,
+                                       StatusCallback callback) {
+  const StatusCallback finish = make_single_use(std::move(callback));
+  if (may_time_out) client_.call_after(kWriteBackTimeout, [finish] { finish(ETIMEDOUT); });
+  {
+    const std::lock_guard lock(mutex_);
+    std::vector<StatusCallback>& callbacks = unstarted_callbacks_[inode.get()];
+    callbacks.push_back(finish);
+    if (callbacks.size() > 1) return;
+  }
+  const auto batch = std::make_shared<std::vector<StatusCallback>>();
   const auto write_back = [=, this] {
-    {
-      const std::lock_guard start_lock(mutex_);
-      unstarted_batches_.erase(inode.get());
-    }
+    *batch = take_callbacks(*inode);
     return refresher_.write_back_pages(*inode) ||
            invalidator_.invalidate_pages(inode->node_id, *inode->mapped_file);
   };
   invalidator_.run_task(inode->node_id, write_back, [=, this](bool is_written) {
-    for (const Callback& waiter : take_callbacks(*batch)) waiter(is_written);
+    if (batch->empty()) *batch = take_callbacks(*inode);  // The mount is stopping.
+    for (const StatusCallback& waiter : *batch) waiter(is_written ? 0 : EIO);
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include "mount/coherence/page_invalidator.h"
 #include "mount/coherence/size_refresher.h"
+#include "mount/fuse/completion_group.h"
 
 namespace rangefs::mount {
 
@@ -9,27 +10,23 @@ namespace rangefs::mount {
 /// any of them. Concurrent unlocks share each write-back, and the pages stay cached. Thread-safe.
 class WriteBackBatcher {
  public:
-  /// Receives whether the pages were written back.
-  using Callback = std::function<void(bool)>;
-
   WriteBackBatcher(client::Client& client, PageInvalidator& invalidator, SizeRefresher& refresher)
       : client_(client), invalidator_(invalidator), refresher_(refresher) {}
 
-  /// A file that waits for a stopped client or replica group must not block all unlocks, so
-  /// `callback` is destroyed without a call after a timeout.
-  void write_back_file(const std::shared_ptr<Inode>& inode, Callback callback);
+  /// Calls `callback` once: with 0, with EIO, or if `may_time_out` with ETIMEDOUT, so that a file
+  /// that waits for a stopped client or replica group does not block all unlocks of the mount.
+  void write_back_file(const std::shared_ptr<Inode>& inode, bool may_time_out,
+                       StatusCallback callback);
 
  private:
-  /// The callbacks of one write-back, until it ends or times out. Guarded by `mutex_`.
-  using Batch = std::optional<std::vector<Callback>>;
-
-  std::vector<Callback> take_callbacks(Batch& batch);
+  /// Returns the callbacks of the write-back that is about to start.
+  std::vector<StatusCallback> take_callbacks(const Inode& inode);
 
   client::Client& client_;
   PageInvalidator& invalidator_;
   SizeRefresher& refresher_;
   std::mutex mutex_;
-  absl::flat_hash_map<const Inode*, std::shared_ptr<Batch>> unstarted_batches_;
+  absl::flat_hash_map<const Inode*, std::vector<StatusCallback>> unstarted_callbacks_;
 };
 
 }  // namespace rangefs::mount

@@ -50,7 +50,7 @@ bool FenceFilter::admit_request(const fuse_in_header& header) {
     remove_description(request.file_handle);
   }
   if (is_refused_by_fence(request.kind)) check_predecessors();
-  remove_exited_processes();
+  finish_revocations();
   request.is_caller_revoked = is_revoked_thread(request.thread_id);
   request.may_use_lost_description = request.kind == RequestKind::kAttributeChange &&
                                      has_lost_description(inodes_.get_inode(request.node_id));
@@ -185,11 +185,6 @@ bool FenceFilter::has_transferred_lock(pid_t process_id) {
 }
 
 void FenceFilter::handle_lost_file(const client::Event& event) {
-  // The server no longer reports changes of the cached pages.
-  for (const auto& inode : inodes_.list_mapped_inodes()) {
-    if (inode->handle == event.file)
-      drop_cached_pages(invalidator_, inode, [](bool /*is_dropped*/) {});
-  }
   if (event.owner_ids.empty()) return;
   const std::lock_guard lock{mutex_};
   for (const auto& [file_handle, description] : descriptions_) {
@@ -240,13 +235,8 @@ void FenceFilter::revoke_process(pid_t named_id) {
   }
   if (owners->empty()) return;
   fence_.add_change_waiter(std::nullopt, release);
-  std::vector<std::shared_ptr<Inode>> open_inodes;
-  open_inodes.reserve(file_handles_by_inode_.size());
-  for (const auto& [inode, file_handles] : file_handles_by_inode_) {
-    open_inodes.push_back(descriptions_.at(*file_handles.begin()).inode);
-  }
   lock.unlock();
-  mappings_.revoke_mappings(open_inodes, release);
+  store_fence_.raise_fence(release);
 }
 
 bool FenceFilter::release_if_revoked(uint64_t file_handle, client::LockOwner owner) {
@@ -269,12 +259,17 @@ bool FenceFilter::is_revoked_thread(pid_t thread_id) const {
   });
 }
 
-void FenceFilter::remove_exited_processes() {
-  const size_t removed_count = std::erase_if(revoked_processes_, [this](RevokedProcess& process) {
+void FenceFilter::finish_revocations() {
+  if (revoked_processes_.empty()) return;
+  const bool is_finished =
+      !fence_.has_revoked_description() &&
+      std::ranges::all_of(revoked_processes_,
+                          [](const RevokedProcess& process) { return process.release.expired(); });
+  if (is_finished) store_fence_.lower_fence();
+  std::erase_if(revoked_processes_, [&](RevokedProcess& process) {
     if (has_exited(process.pidfd)) process.pidfd.reset();
-    return !process.pidfd && process.release.expired() && !fence_.has_revoked_description();
+    return !process.pidfd && is_finished;
   });
-  if (removed_count > 0 && revoked_processes_.empty()) mappings_.restore_mappings();
 }
 
 void FenceFilter::schedule_report() {

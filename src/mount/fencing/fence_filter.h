@@ -4,7 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/unique_fd.h"
-#include "mount/fencing/mapping_revocation.h"
+#include "mount/coherence/store_fence.h"
 #include "mount/fencing/mount_fence.h"
 #include "mount/fencing/mount_record.h"
 #include "mount/fuse/kernel_channel.h"
@@ -19,14 +19,14 @@ namespace rangefs::mount {
 /// 1. They count as lost, which fences the mount. All requests of that process fail with EIO until
 ///    it exits, and so do those on the descriptions through which it has locked. Unlocks and closes
 ///    still work.
-/// 2. The writable mappings end.
+/// 2. The StoreFence is raised, until those descriptions are closed.
 /// 3. The changes in flight finish.
 ///
 /// Thread-safe.
 class FenceFilter final : public RequestFilter {
  public:
-  FenceFilter(InodeTable& inodes, PageInvalidator& invalidator)
-      : inodes_(inodes), invalidator_(invalidator) {}
+  FenceFilter(InodeTable& inodes, PageInvalidator& invalidator, StoreFence& store_fence)
+      : inodes_(inodes), invalidator_(invalidator), store_fence_(store_fence) {}
 
   /// Call before the first request. The mount is fenced while one of `predecessors` is active and
   /// may have a locker.
@@ -51,7 +51,6 @@ class FenceFilter final : public RequestFilter {
   /// Whether the process has closed a descriptor of a description that is still open, and through
   /// which it has requested an OFD lock or a flock. Another process may then release that lock.
   [[nodiscard]] bool has_transferred_lock(pid_t process_id);
-  [[nodiscard]] bool may_read_pages(const Inode& inode) { return mappings_.may_read_pages(inode); }
 
   /// Whether a write or another change of the file, during which the kernel keeps it locked, has
   /// been pending since before `time`.
@@ -85,7 +84,7 @@ class FenceFilter final : public RequestFilter {
   void remove_description(uint64_t file_handle);
   void remove_lockers(size_t removed_count);
   void check_predecessors();
-  void remove_exited_processes();
+  void finish_revocations();
   [[nodiscard]] bool is_revoked_thread(pid_t thread_id) const;
   [[nodiscard]] bool has_lost_description(const Inode& inode) const;
   /// Call after each change of the fence's causes.
@@ -96,7 +95,7 @@ class FenceFilter final : public RequestFilter {
 
   InodeTable& inodes_;
   PageInvalidator& invalidator_;
-  MappingRevocation mappings_{invalidator_};
+  StoreFence& store_fence_;
   std::optional<MountStateWriter> state_;
   std::mutex mutex_;
   MountFence fence_;

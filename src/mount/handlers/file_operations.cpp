@@ -85,7 +85,6 @@ void FileSystem::read_file(fuse_req_t request, fuse_ino_t node_id, size_t size, 
 void FileSystem::sync_file(fuse_req_t request, fuse_ino_t node_id, int /*is_data_only*/,
                            fuse_file_info* info) {
   Inode& inode = inodes_.get_inode(node_id);
-  sync_predictor_.record_sync(fuse_req_ctx(request)->pid);
   const auto commit = [this, request, file = files_.get_handle(info).file](int error_number) {
     const auto reply = make_commit_reply(request, file);
     reply->record_error(error_number);
@@ -103,8 +102,6 @@ void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_
   inode.writable_files.remove_file(handle->file);
   inode.read_write_files.remove_file(handle->file);
   end_split_append(inode.split_append.take_progress_of(info->fh), [] {});
-  if (inode.mapped_file && inode.read_write_files.is_empty())
-    inode.mapped_file->may_have_writable_mapping = false;
   discard_notices_.remove_description(info->fh);
   if (inode.is_mapped && inode.read_write_files.is_empty() && inode.mapped_file->has_failures()) {
     for (const uint64_t file_handle : revalidator_.list_exclusive_lock_handles())
@@ -112,11 +109,15 @@ void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_
     inode.mapped_file->discard_failures();
     spdlog::error("discarding the stores into inode {} that the server refused",
                   inode.inode_number);
-    drop_pages(inode, nullptr);
+    invalidator_.drop_pages(inode, nullptr);
   }
   if (--inode.open_count == 0) {
     wal_indexes_.remove_file(inode);
     ++inode.watch_generation;
+    if (inode.mapped_file) {
+      inode.mapped_file->reader.reset();
+      inode.mapped_file->reopened_file.reset();
+    }
     // A mapping keeps its file open, and the next open drops the cached pages.
     if (inode.is_mapped) {
       inodes_.set_mapped(inode, false);

@@ -12,7 +12,6 @@
 #include "mount/fuse/handle_table.h"
 #include "mount/fuse/interrupt_monitor.h"
 #include "mount/fuse/restarted_call_table.h"
-#include "mount/handlers/sync_predictor.h"
 #include "mount/inodes/inode_table.h"
 #include "mount/inodes/open_handle.h"
 #include "mount/locks/description_lock_table.h"
@@ -23,6 +22,10 @@
 #include "rangefs/client.h"
 
 namespace rangefs::mount {
+
+/// Of every write. The kernel tells a FUSE mount nothing of a `syncfs`, and waits for no request,
+/// so an unstable write would outlast it. See journal/bugs/mount/mount-syncfs.md.
+inline constexpr client::Stability kWriteStability = client::Stability::kStable;
 
 /// One open directory. The kernel serializes its requests.
 struct DirectoryStream {
@@ -58,6 +61,8 @@ class FileSystem {
   Revalidator& get_revalidator() { return revalidator_; }
   InterruptMonitor& get_interrupt_monitor() { return interrupts_; }
   std::shared_ptr<DescriptionLockTable> get_description_locks() { return description_locks_; }
+  /// For a kLocksLost event of the client.
+  void handle_lost_file(const client::Event& event);
   /// Call once the request loop runs. No path is resolved before it returns.
   void finish_startup(const client::Attributes& root_attributes);
 
@@ -178,6 +183,8 @@ class FileSystem {
   struct Open;
   Open make_open(fuse_req_t request, fuse_ino_t node_id, int flags);
   void send_open(const std::shared_ptr<Open>& open);
+  /// A lost description can still be mapped, so later ones must not share its pages.
+  void detach_if_revoked(const client::Handle& file);
   /// `open_token` is from `Revalidator::begin_open`.
   void finish_open(const Open& open, client::File file, uint64_t open_token);
 
@@ -222,16 +229,26 @@ class FileSystem {
   void seek_file(fuse_req_t request, fuse_ino_t node_id, off_t offset, int whence,
                  fuse_file_info* info);
 
-  // mapping_operations.cpp
+  // page_read_operations.cpp
   void read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
                   fuse_file_info* info);
+
+  struct PageRead;
+  /// First makes sure that the server reports changes of the file.
+  static void send_page_read(const std::shared_ptr<PageRead>& read, const client::File& file,
+                             const client::Callback<size_t>& callback);
+  void read_reopened_pages(const std::shared_ptr<PageRead>& read);
+  /// Passes `MappedFile::reopened_file` to `callback`, after opening it if necessary.
+  void reopen_file(const std::shared_ptr<Inode>& inode,
+                   const client::Callback<client::File>& callback);
+  void reply_pages(fuse_req_t request, const PageRead& read, size_t read_size);
+
+  // mapping_operations.cpp
   void write_pages(fuse_req_t request, fuse_ino_t node_id, std::string_view data, off_t offset,
                    fuse_file_info* info);
   /// Calls `next` once the cached pages that a change of `range` has made stale are gone.
   void drop_changed_pages(Inode& inode, client::Range range, std::function<void()> next);
   void resend_failed_changes(Inode& inode, const std::shared_ptr<CompletionGroup>& group);
-  /// Drops the cached pages of `inode`, and keeps `group` until then.
-  void drop_pages(Inode& inode, const std::shared_ptr<CompletionGroup>& group);
 
   // wal_index_operations.cpp
   /// From here on, the file's pages are those of its WalIndexMemory.
@@ -249,6 +266,8 @@ class FileSystem {
     TimePoint mappable_time;
     bool has_exclusive_lock = false;
     bool has_mappings = true;  ///< False during exit and execve.
+    /// An unlock can fail with ETIMEDOUT and keep its lock. A close cannot, so it waits.
+    bool may_time_out = false;
   };
   WriteBackCall make_write_back_call(fuse_req_t request, const Inode& inode,
                                      const OpenHandle& handle, uint64_t owner_id = 0);
@@ -282,7 +301,7 @@ class FileSystem {
   void acquire_flock(fuse_req_t request, Inode& inode, OpenHandle& handle,
                      const client::LockRequest& lock, const client::Caller& caller);
   /// Calls `next` after `write_back_pages`, or replies with its error.
-  void call_when_written_back(fuse_req_t request, const WriteBackCall& call, Inode& inode,
+  void call_when_written_back(fuse_req_t request, WriteBackCall call, Inode& inode,
                               std::function<void()> next);
   void release_description_locks(Inode& inode, const OpenHandle& handle);
 
@@ -334,7 +353,6 @@ class FileSystem {
   // Request loop only.
   OpenPredictor open_predictor_{client_};
   WalIndexRegistry wal_indexes_;
-  SyncPredictor sync_predictor_;
   uint64_t flock_owner_count_ = 0;
   /// The threads that have had a direct read answered since the latest write-back request.
   absl::flat_hash_set<pid_t> readers_since_write_back_;
@@ -350,11 +368,12 @@ class FileSystem {
   const std::shared_ptr<DescriptionLockTable> description_locks_ =
       std::make_shared<DescriptionLockTable>();
   SizeRefresher size_refresher_;
-  Revalidator revalidator_{client_, invalidator_, size_refresher_};
+  StoreFence store_fence_{inodes_, invalidator_, allows_shared_mappings_};
+  Revalidator revalidator_{client_, invalidator_, size_refresher_, store_fence_};
   DiscardNoticeTable discard_notices_;
   WriteBackBatcher write_back_batcher_{client_, invalidator_, size_refresher_};
   HandleTable<DirectoryStream> directories_;
-  FenceFilter fence_{inodes_, invalidator_};
+  FenceFilter fence_{inodes_, invalidator_, store_fence_};
   InterruptMonitor interrupts_;
 };
 

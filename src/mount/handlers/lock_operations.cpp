@@ -200,8 +200,9 @@ void FileSystem::reply_grant(fuse_req_t request, Inode& inode, OpenHandle& handl
   });
 }
 
-void FileSystem::call_when_written_back(fuse_req_t request, const WriteBackCall& call, Inode& inode,
+void FileSystem::call_when_written_back(fuse_req_t request, WriteBackCall call, Inode& inode,
                                         std::function<void()> next) {
+  call.may_time_out = true;
   write_back_pages(call, inode, [request, next = std::move(next)](int error_number) {
     if (error_number == 0) return next();
     fuse_reply_err(request, error_number);
@@ -334,7 +335,7 @@ void FileSystem::flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_in
     const auto record_result = [reply](const client::Result<void>& result) {
       if (!result) reply->record_error(client::get_errno(result.error()));
     };
-    // No later call could report the loss of an unstable write.
+    // Every write is stable, so this only reports a lost file.
     if (access != client::Access::kRead) file.commit_async(record_result);
     file.unlock_all_async(owner, record_result);
   };

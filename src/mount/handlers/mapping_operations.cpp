@@ -1,4 +1,4 @@
-// The FileSystem handlers for the kernel's page cache, which only mappings and sendfile use.
+// The FileSystem handlers that write back and drop the kernel's cached pages.
 //
 // Cached pages are written back before an unlock, and dropped when another client changes the file.
 
@@ -13,73 +13,25 @@ void write_changes(Inode& inode, const client::File& file, std::vector<MappedFil
                    const std::shared_ptr<CompletionGroup>& group) {
   const auto buffer = std::make_shared<std::vector<MappedFile::Change>>(std::move(changes));
   for (const MappedFile::Change& change : *buffer) {
-    file.write_async(
-        change.offset, std::as_bytes(std::span{change.bytes}), client::Stability::kUnstable,
-        [inode = inode.shared_from_this(), buffer, &change,
-         group](const client::Result<void>& result) {
-          // The stores of a revoked holder must never reach the server.
-          if (result || result.error().code == client::ErrorCode::kLockLost) {
-            inode->mapped_file->clear_failures(change.offset, change.offset + change.bytes.size());
-          } else {
-            inode->mapped_file->record_failure(change);
-          }
-          if (result) return;
-          if (result.error().code == client::ErrorCode::kLockLost)
-            inode->mapped_file->record_loss();
-          group->record_error(client::get_errno(result.error()));
-        });
+    file.write_async(change.offset, std::as_bytes(std::span{change.bytes}), kWriteStability,
+                     [inode = inode.shared_from_this(), buffer, &change,
+                      group](const client::Result<void>& result) {
+                       // The stores of a revoked holder must never reach the server.
+                       if (result || result.error().code == client::ErrorCode::kLockLost) {
+                         inode->mapped_file->clear_failures(change.offset,
+                                                            change.offset + change.bytes.size());
+                       } else {
+                         inode->mapped_file->record_failure(change);
+                       }
+                       if (result) return;
+                       if (result.error().code == client::ErrorCode::kLockLost)
+                         inode->mapped_file->record_loss();
+                       group->record_error(client::get_errno(result.error()));
+                     });
   }
 }
 
 }  // namespace
-
-void FileSystem::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
-                            fuse_file_info* info) {
-  Inode& inode = inodes_.get_inode(node_id);
-  if (inode.wal_index_memory.is_active()) {
-    const std::string data = inode.wal_index_memory.read_bytes(offset, size);
-    return static_cast<void>(fuse_reply_buf(request, data.data(), data.size()));
-  }
-  if (!fence_.may_read_pages(inode)) return static_cast<void>(fuse_reply_err(request, EIO));
-  if (!inode.mapped_file) inode.mapped_file = std::make_unique<MappedFile>();
-  const bool is_read_write = files_.get_handle(info).access == client::Access::kReadWrite;
-  // A store could not be written back, and a revoked process's would show in every mapping.
-  if ((is_read_write || inode.mapped_file->may_have_writable_mapping) &&
-      inode.read_write_files.has_lost_file()) {
-    return static_cast<void>(fuse_reply_err(request, EIO));
-  }
-  if (is_read_write) inode.mapped_file->may_have_writable_mapping = true;
-  inodes_.set_mapped(inode, true);
-  revalidator_.start_heartbeats(inode.handle.group_index);
-  const client::File file = files_.get_handle(info).file;
-  const auto buffer = std::make_shared_for_overwrite<char[]>(size);
-  const auto reply = [=, this, inode = inode.shared_from_this()](size_t read_size) {
-    // The kernel takes a short read for the end of the file.
-    const uint64_t end_offset = offset + read_size;
-    if (read_size < size) inode->kernel_size.record_short_read(end_offset);
-    // A change of the size from before the watch has caused no notification.
-    if (const uint64_t kernel_size = inode->kernel_size.get_latest();
-        (read_size > 0 && end_offset > kernel_size) ||
-        (read_size < size && end_offset < kernel_size)) {
-      revalidator_.start_refresh(*inode);
-    }
-    // Only a read-write descriptor can be mapped for writing, and mmap drops the cached pages.
-    if (!inode->read_write_files.is_empty() &&
-        inode->mapped_file->record_pages(offset, size, {buffer.get(), read_size},
-                                         inode->kernel_size.get_unstable_bytes())) {
-      drop_pages(*inode, nullptr);
-    }
-    fuse_reply_buf(request, buffer.get(), read_size);
-  };
-  const auto finish = make_query_callback<size_t>(request, reply);
-  const uint64_t generation = inode.watch_generation;
-  const auto read = [=, inode = inode.shared_from_this()](const client::Result<void>& watched) {
-    if (!watched) return finish(tl::make_unexpected(watched.error()));
-    inode->watched_generation = generation;
-    file.read_async(offset, std::as_writable_bytes(std::span{buffer.get(), size}), finish);
-  };
-  inode.watched_generation == generation ? read({}) : file.watch_data_async(read);
-}
 
 void FileSystem::write_pages(fuse_req_t request, fuse_ino_t node_id, std::string_view data,
                              off_t offset, fuse_file_info* info) {
@@ -101,17 +53,19 @@ void FileSystem::write_pages(fuse_req_t request, fuse_ino_t node_id, std::string
     return reply(0);
   }
   // All mappings share the page, so it may have the stores of a process whose locks were revoked.
-  if (inode.read_write_files.has_lost_file()) {
+  const auto admission = store_fence_.try_begin_write_back();
+  if (!admission || inode.read_write_files.has_lost_file()) {
     mapped->clear_failures();
     mapped->record_loss();
-    drop_pages(inode, nullptr);
+    invalidator_.drop_pages(inode, nullptr);
     return reply(0);
   }
   if (!changes->empty()) {
     inode.kernel_size.record_store(changes->back().offset + changes->back().bytes.size());
   }
   write_changes(inode, files_.get_handle(info).file, std::move(*changes),
-                std::make_shared<CompletionGroup>(reply));
+                std::make_shared<CompletionGroup>(
+                    [reply, admission](int error_number) { reply(error_number); }));
 }
 
 void FileSystem::resend_failed_changes(Inode& inode,
@@ -124,12 +78,15 @@ void FileSystem::resend_failed_changes(Inode& inode,
       return fence_.call_after_changes(file->node_id,
                                        [=, this] { resend_failed_changes(*file, group); });
     }
-    if (file->read_write_files.has_lost_file()) {
+    const auto admission = store_fence_.try_begin_write_back();
+    if (!admission || file->read_write_files.has_lost_file()) {
       file->mapped_file->discard_failures();
       return group->record_error(EIO);
     }
     write_changes(*file, file->read_write_files.get_any_file(),
-                  file->mapped_file->list_failed_changes(), group);
+                  file->mapped_file->list_failed_changes(),
+                  std::make_shared<CompletionGroup>(
+                      [group, admission](int error_number) { group->record_error(error_number); }));
   });
 }
 
@@ -145,15 +102,6 @@ void FileSystem::drop_changed_pages(Inode& inode, client::Range range, std::func
                                              static_cast<off_t>(range.length));
       },
       [next = std::move(next)](bool /*is_invalidated*/) { next(); });
-}
-
-void FileSystem::drop_pages(Inode& inode, const std::shared_ptr<CompletionGroup>& group) {
-  invalidator_.run_task(
-      inode.node_id,
-      [this, file = inode.shared_from_this()] {
-        return invalidator_.invalidate_pages(file->node_id, *file->mapped_file);
-      },
-      [group](bool /*is_invalidated*/) {});
 }
 
 }  // namespace rangefs::mount

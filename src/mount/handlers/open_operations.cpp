@@ -7,6 +7,9 @@
 namespace rangefs::mount {
 namespace {
 
+/// The kernel's __FMODE_EXEC, which it passes among the flags of an open by execve.
+constexpr int kExecutionFlag = 0x20;
+
 /// The library fetches all of a small file at its first read. Starting that now overlaps the round
 /// trip with the program's next calls. Under a delegation it delays no other client.
 void prefetch_small_file(const client::File& file) {
@@ -25,6 +28,7 @@ struct FileSystem::Open {
   std::string name;        ///< Empty for an OPEN.
   client::OpenOptions options;
   OpenPredictor::Thread thread;
+  bool is_executable = false;
   /// Even if it does not match, it keeps the file from being deleted before the real open.
   std::optional<OpenPredictor::PreparedOpen> prepared;
 };
@@ -35,7 +39,8 @@ FileSystem::Open FileSystem::make_open(fuse_req_t request, fuse_ino_t node_id, i
           .options = {.access = get_access(flags),
                       .truncate = (flags & O_TRUNC) != 0,
                       .caller = credentials_.get_credentials(request)},
-          .thread = get_thread(request)};
+          .thread = get_thread(request),
+          .is_executable = (flags & kExecutionFlag) != 0};
 }
 
 void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
@@ -57,9 +62,9 @@ void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
     return send_open(shared);
   // A later write-back would undo the truncation, or report the loss of revoked stores to this
   // open.
-  drop_pages(inode, std::make_shared<CompletionGroup>([=, this](int /*error_number*/) {
-               client_.call_after({}, [=, this] { send_open(shared); });
-             }));
+  invalidator_.drop_pages(inode, std::make_shared<CompletionGroup>([=, this](int /*error_number*/) {
+                            client_.call_after({}, [=, this] { send_open(shared); });
+                          }));
 }
 
 void FileSystem::create_file(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,
@@ -110,13 +115,31 @@ void FileSystem::send_open(const std::shared_ptr<Open>& open) {
                         : client_.open_handle_async(handle, open->options, callback));
 }
 
+void FileSystem::detach_if_revoked(const client::Handle& file) {
+  const std::shared_ptr<Inode> inode = inodes_.find_inode(file);
+  if (!inode || !inode->read_write_files.has_lost_file() ||
+      !revalidator_.try_remove_lost_handles(*inode)) {
+    return;
+  }
+  inodes_.detach_file(*inode);
+  if (inode->is_mapped) invalidator_.drop_pages(*inode, nullptr);
+  inodes_.set_mapped(*inode, false);
+}
+
 void FileSystem::finish_open(const Open& open, client::File file, uint64_t open_token) {
   const bool is_create = !open.name.empty();
+  if (allows_shared_mappings_) detach_if_revoked(file.get_node().handle);
+  // The kernel repeats the LOOKUP, which gives it the new node ID.
+  if (!is_create && inodes_.get_inode(open.node_id).is_detached) {
+    return static_cast<void>(fuse_reply_err(open.request, ESTALE));
+  }
   fuse_file_info info{};
   OpenHandle& handle = files_.create_handle(info);
   handle.file = std::move(file);
   handle.access = open.options.access;
   handle.process_id = open.thread.process_id;
+  if (handle.access == client::Access::kRead) handle.reader = open.options.caller;
+  handle.is_executable = open.is_executable;
   const auto entry = is_create ? make_entry(open.node_id, open.name, handle.file.get_node())
                                : fuse_entry_param{.ino = open.node_id};
   Inode& inode = inodes_.get_inode(entry.ino);

@@ -25,7 +25,7 @@ void FileSystem::write_wal_index(fuse_req_t request, Inode& inode, std::string_v
     fuse_reply_write(request, buffer->size());
   };
   files_.get_handle(&info).file.write_async(
-      offset, std::as_bytes(std::span{*buffer}), client::Stability::kStable,
+      offset, std::as_bytes(std::span{*buffer}), kWriteStability,
       [=](const client::Result<void>& result) { reply_result(request, result, reply); });
 }
 

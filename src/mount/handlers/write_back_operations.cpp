@@ -99,10 +99,9 @@ void FileSystem::write_back_pages(const WriteBackCall& call, Inode& inode,
           (call.has_exclusive_lock && (has_opened || mapped->mapped_file->has_failures()))) {
         write_back_file(mapped, user);
       } else if (call.has_exclusive_lock) {
-        write_back_batcher_.write_back_file(mapped, [=, this](bool is_written) {
-          record_result(is_written);
-          resend_own_changes(user, *mapped,
-                             [group](int error_number) { group->record_error(error_number); });
+        write_back_batcher_.write_back_file(mapped, call.may_time_out, [=, this](int error_number) {
+          if (error_number != 0) return group->record_error(error_number);
+          resend_own_changes(user, *mapped, [group](int result) { group->record_error(result); });
         });
       }
     }
@@ -124,7 +123,7 @@ void FileSystem::discard_failed_changes(const WriteBackCall* reporter,
         inode->mapped_file->mark_loss_reported({reporter->thread.process_id, file_handle});
       }
     }
-    drop_pages(*inode, group);
+    invalidator_.drop_pages(*inode, group);
   }
 }
 

@@ -16,7 +16,7 @@ constexpr size_t kMinSplitPartSize = 256;
 void send_append(InterruptMonitor& interrupts, const auto& write, client::AppendOptions options,
                  client::Callback<uint64_t> finish) {
   const auto start = [&](auto may_send, auto callback) {
-    write->file.append_async(write->data, write->stability, options, may_send, std::move(callback));
+    write->file.append_async(write->data, kWriteStability, options, may_send, std::move(callback));
   };
   interrupts.send_change<uint64_t>(write->request, write->inode.handle.group_index, start,
                                    std::move(finish));
@@ -33,7 +33,6 @@ struct FileSystem::Write {
   pid_t opener_id = 0;
   uint64_t offset = 0;  ///< As the kernel chose it.
   std::vector<std::byte> data;
-  client::Stability stability{};
   pid_t thread_id = fuse_req_ctx(request)->pid;
 };
 
@@ -65,7 +64,7 @@ void FileSystem::finish_write(const WritePointer& write, const client::Result<ui
 
 void FileSystem::write_at_offset(const WritePointer& write, uint64_t offset) {
   const auto start = [&](auto may_send, auto callback) {
-    write->file.write_async(offset, write->data, write->stability, may_send, std::move(callback));
+    write->file.write_async(offset, write->data, kWriteStability, may_send, std::move(callback));
   };
   interrupts_.send_change<void>(write->request, write->inode.handle.group_index, start,
                                 [=, this](const client::Result<void>& result) {
@@ -170,19 +169,15 @@ void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* 
   if (info->writepage) return write_pages(request, node_id, {data, size}, offset, info);
   const OpenHandle& handle = files_.get_handle(info);
   record_locked_request(inode, handle.file, offset);
-  const bool is_stable =
-      sync_predictor_.record_write(fuse_req_ctx(request)->pid) || (info->flags & O_DSYNC) != 0;
   // The next request overwrites `data`.
   const auto bytes = std::as_bytes(std::span{data, size});
-  const auto write = std::make_shared<const Write>(
-      Write{request,
-            inode,
-            handle.file,
-            info->fh,
-            handle.process_id,
-            static_cast<uint64_t>(offset),
-            {bytes.begin(), bytes.end()},
-            is_stable ? client::Stability::kStable : client::Stability::kUnstable});
+  const auto write = std::make_shared<const Write>(Write{request,
+                                                         inode,
+                                                         handle.file,
+                                                         info->fh,
+                                                         handle.process_id,
+                                                         static_cast<uint64_t>(offset),
+                                                         {bytes.begin(), bytes.end()}});
   const bool is_append_mode = (info->flags & O_APPEND) != 0;
   const bool is_evident = is_append_mode
                               ? inode.kernel_size.is_exactly(offset) && size < kMinSplitPartSize &&

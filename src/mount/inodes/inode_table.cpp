@@ -58,7 +58,6 @@ bool OpenFileList::is_empty() const {
 }
 
 bool OpenFileList::has_lost_file() const {
-  if (revocation_count_ > 0) return true;
   const std::lock_guard lock(mutex_);
   return std::any_of(files_.begin(), files_.end(), std::mem_fn(&client::File::is_lost));
 }
@@ -84,7 +83,7 @@ Inode& InodeTable::add_reference(const client::Node& node) {
     if (node.attributes.type == client::FileType::kDirectory) {
       inode->directory_id = node.attributes.file_id;
       inode->has_alias = std::ranges::any_of(
-          detached_directories_, [&](const auto& other) { return other->handle == node.handle; });
+          detached_inodes_, [&](const auto& other) { return other->handle == node.handle; });
     }
   }
   ++inode->lookup_count;
@@ -100,15 +99,27 @@ void InodeTable::remove_references(fuse_ino_t node_id, uint64_t reference_count)
   if (inode.directory_id) move_directory(inode, {});
   const auto removed = inode.shared_from_this();
   const std::pair key{inode.handle.group_index, inode.handle.bytes};
-  if (detached_directories_.erase(removed) > 0) {
+  if (detached_inodes_.erase(removed) > 0) {
     absl::erase_if(replaced_directories_,
                    [&](const auto& entry) { return entry.second == removed; });
   } else if (const auto replaced = replaced_directories_.extract(key)) {
-    detached_directories_.erase(replaced.mapped());
+    detached_inodes_.erase(replaced.mapped());
     inodes_[key] = replaced.mapped();
   } else {
     inodes_.erase(key);
   }
+}
+
+std::shared_ptr<Inode> InodeTable::find_inode(const client::Handle& handle) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = inodes_.find(std::pair{handle.group_index, handle.bytes});
+  return entry == inodes_.end() ? nullptr : entry->second;
+}
+
+void InodeTable::detach_file(Inode& file) {
+  const std::lock_guard lock(mutex_);
+  file.is_detached = true;
+  detach_inode(file.handle);
 }
 
 void InodeTable::move_directory(Inode& directory, std::pair<fuse_ino_t, std::string> location) {
@@ -193,7 +204,7 @@ std::shared_ptr<Inode> InodeTable::detach_inode(const client::Handle& directory)
   if (!entry) return nullptr;
   entry.mapped()->has_alias = true;
   KernelChannel::invalidate_attributes(entry.mapped()->node_id);
-  detached_directories_.insert(entry.mapped());
+  detached_inodes_.insert(entry.mapped());
   return entry.mapped();
 }
 

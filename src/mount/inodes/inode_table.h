@@ -31,17 +31,13 @@ class OpenFileList {
   /// Does nothing if `file` was not added.
   void remove_file(const client::File& file);
   [[nodiscard]] bool is_empty() const;
-  /// Also true between the next two calls, while a revoked process has one of the opens.
   [[nodiscard]] bool has_lost_file() const;
-  void begin_revocation() { ++revocation_count_; }
-  void end_revocation() { --revocation_count_; }
   /// A closed File if there is none.
   [[nodiscard]] client::File get_any_file() const;
 
  private:
   mutable std::mutex mutex_;
   std::vector<const client::File*> files_;
-  std::atomic<size_t> revocation_count_ = 0;
 };
 
 /// A file that the kernel knows. Valid while a request that names it is unanswered.
@@ -76,6 +72,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   /// value from before the latest watch was requested, is the same.
   std::atomic<uint64_t> watch_generation = 1;
   std::atomic<uint64_t> watched_generation = 0;
+  /// A regular file that has another node ID now. All descriptions of this one are lost.
+  std::atomic<bool> is_detached = false;
   std::atomic<bool> is_wal_index = false;  ///< SQLite has requested a lock on it.
   WalIndexMemory wal_index_memory;
 
@@ -106,6 +104,11 @@ class InodeTable {
   /// The node ID of the result stays valid until its references are removed.
   Inode& add_reference(const client::Node& node);
   void remove_references(fuse_ino_t node_id, uint64_t reference_count);
+
+  /// Null if the kernel does not know the file.
+  [[nodiscard]] std::shared_ptr<Inode> find_inode(const client::Handle& handle);
+  /// Makes the next `add_reference` of that file use a new node ID, which has other cached pages.
+  void detach_file(Inode& file);
 
   /// These track where the kernel has each directory, of which it allows only one entry.
   void set_location(Inode& directory, fuse_ino_t parent, std::string_view name);
@@ -157,7 +160,7 @@ class InodeTable {
 
   std::mutex mutex_;
   absl::flat_hash_map<std::pair<uint32_t, std::string>, std::shared_ptr<Inode>> inodes_;
-  absl::flat_hash_set<std::shared_ptr<Inode>> detached_directories_;
+  absl::flat_hash_set<std::shared_ptr<Inode>> detached_inodes_;
   /// Those of them that have an unconfirmed replacement.
   decltype(inodes_) replaced_directories_;
   absl::flat_hash_map<std::pair<fuse_ino_t, std::string>, Inode*> directory_by_location_;

@@ -13,6 +13,7 @@
 
 #include "base/time.h"
 #include "mount/inodes/kernel_file_size.h"
+#include "rangefs/client.h"
 
 namespace rangefs::mount {
 
@@ -65,8 +66,10 @@ class MappedFile {
   [[nodiscard]] uint64_t begin_invalidation();
   void finish_invalidation(uint64_t generation);
 
-  /// A read-write descriptor has read a page, and some are still open. Request loop only.
-  bool may_have_writable_mapping = false;
+  /// The opener of the latest read-only description that has read a page, and the open that serves
+  /// such descriptions after a revocation. Both end at the last close. Request loop only.
+  client::Caller reader;
+  std::optional<client::File> reopened_file;
   /// When the Revalidator's last complete invalidation began. Tasks in the file's queue only.
   TimePoint last_update_time;
 

@@ -16,7 +16,9 @@ namespace rangefs::mount {
 struct OpenHandle {
   client::File file;
   client::Access access{};
-  pid_t process_id = 0;  ///< Of the opener.
+  pid_t process_id = 0;        ///< Of the opener.
+  client::Caller reader;       ///< The opener's credentials, if `access` is kRead.
+  bool is_executable = false;  ///< Opened by execve.
   /// The file's delegation serial from before the kernel's copies were last brought up to date.
   std::atomic<uint64_t> validated_serial = UINT64_MAX;
 

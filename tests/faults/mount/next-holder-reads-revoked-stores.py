@@ -2,8 +2,8 @@
 """A lock holder must not read what a revoked process on its mount stores into an old mapping.
 
 After the revocation, the holder locks the ledger through a new read-only descriptor and maps it.
-That fills the shared page, so the revoked process's next store does not fail. With --control that
-process stores nothing. With --untouched it has not accessed its mapping before.
+The revoked process's mapping must not share that page. With --control that process
+stores nothing. With --untouched it has not accessed its mapping before.
 """
 
 import os
@@ -42,8 +42,8 @@ def read_after_revocation():
             f"ledger = os.open({first / 'ledger'!r}, os.O_RDONLY)\n"
             "set_lock(ledger, fcntl.F_RDLCK); mapping = mmap.mmap(ledger, 0, prot=mmap.PROT_READ)"
         )
-        if holder.run_code("mapping[:].decode()") == "SIGBUS":
-            return "SIGBUS", "SIGBUS"
+        if (outcome := holder.run_code("mapping[:].decode()")) != "current":
+            return "current", outcome
         if not IS_CONTROL:
             print("the revoked store:", revoked.run_code("mapping[:] = b'revoked'"))
         return "current", holder.run_code("mapping[:].decode()")

@@ -2,7 +2,8 @@
 """An unlock does not write back what an unrelated process stored into a mapping under the lock.
 
 With --control that process calls msync. With --blocked the write-back waits for a stopped client
-that has yet to reclaim the file after a server restart.
+that has yet to reclaim the file after a server restart. The unlock may then time out, and is
+repeated.
 """
 
 import fcntl
@@ -39,7 +40,9 @@ def read_after_unlock():
             deployment.start_server()
         if IS_CONTROL:
             writer.check_code("mapping.flush()")
-        locker.check_code("set_lock(guard, fcntl.F_UNLCK)")
+        outcomes = (locker.run_code("set_lock(guard, fcntl.F_UNLCK)") for _ in range(10))
+        outcome = next(outcome for outcome in outcomes if outcome != "ETIMEDOUT" or not IS_BLOCKED)
+        assert outcome == "success", f"the unlock's outcome={outcome}"
         with open(second / "guard", "r+") as guard, hold_lock(guard):
             if not IS_BLOCKED:
                 ledger = os.open(second / "ledger", os.O_RDONLY)
