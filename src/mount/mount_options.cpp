@@ -12,11 +12,21 @@ namespace rangefs::mount {
 namespace {
 
 /// mount(8) and systemd interpret these options, and still pass some of them to the helper.
-bool is_generic_option(const std::string& name) {
+bool is_user_space_option(const std::string& name) {
   static const absl::flat_hash_set<std::string> kNames{
-      "",     "defaults", "auto",  "noauto", "nofail", "_netdev", "comment",
-      "user", "nouser",   "users", "owner",  "group",  "relatime"};
+      "",      "defaults", "auto",  "noauto",  "nofail", "_netdev", "comment", "user",   "nouser",
+      "users", "nousers",  "owner", "noowner", "group",  "nogroup", "helper",  "uhelper"};
   return kNames.contains(name) || name.starts_with("x-") || name.starts_with("X-");
+}
+
+/// Generic options that change nothing on a FUSE mount, whose times the server keeps. libfuse 3.14
+/// refuses most of them.
+bool is_ineffective_option(const std::string& option) {
+  static const absl::flat_hash_set<std::string> kOptions{
+      "atime",       "diratime",      "nodiratime", "relatime",   "norelatime",
+      "strictatime", "nostrictatime", "lazytime",   "nolazytime", "iversion",
+      "noiversion",  "mand",          "nomand",     "silent",     "loud"};
+  return kOptions.contains(option);
 }
 
 /// Moves a trailing ":/PATH" from `addresses` to `export_path`. "unix:/PATH" is an address.
@@ -86,7 +96,9 @@ tl::expected<MountOptions, std::string> parse_mount_options(
       result.client.use_delegations = false;
     } else if (option == "shared_mappings") {
       result.allows_shared_mappings = true;
-    } else if (!is_generic_option(name)) {
+    } else if (option == "symfollow" || option == "nosymfollow") {
+      result.follows_symlinks = option == "symfollow";
+    } else if (!is_user_space_option(name) && !is_ineffective_option(option)) {
       result.fuse_options.push_back(option);
     }
   }

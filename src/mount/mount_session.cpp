@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/mount.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 
@@ -81,6 +82,18 @@ Session create_session(const MountOptions& options, FileSystem& file_system) {
   fuse_opt_free_args(&arguments);
   std::free(option_list);
   return session;
+}
+
+/// Applies `nosymfollow`. Call it after mounting at `path`, and before answering any request.
+tl::expected<void, std::string> restrict_symlinks(const MountOptions& options,
+                                                  const std::filesystem::path& path) {
+  mount_attr attributes{.attr_set = MOUNT_ATTR_NOSYMFOLLOW};
+  if (options.follows_symlinks ||
+      mount_setattr(AT_FDCWD, path.c_str(), 0, &attributes, sizeof attributes) == 0) {
+    return {};
+  }
+  return tl::make_unexpected(
+      fmt::format("option nosymfollow: {}", std::generic_category().message(errno)));
 }
 
 /// libfuse unmounts whatever is at the path, unless the connection's descriptor reports an error.
@@ -186,8 +199,9 @@ tl::expected<void, std::string> run_mount(MountOptions options,
       fuse_session_unmount(session.get());
       return tl::make_unexpected(fmt::format("cannot read the device of {}", options.mountpoint));
     }
-    const auto record =
-        register_mount(*canonical_path, *device, *owner_id, file_system.get_fence());
+    const auto record = restrict_symlinks(options, *canonical_path).and_then([&] {
+      return register_mount(*canonical_path, *device, *owner_id, file_system.get_fence());
+    });
     if (!record) {
       fuse_session_unmount(session.get());
       return tl::make_unexpected(record.error());

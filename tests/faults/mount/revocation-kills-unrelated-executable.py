@@ -17,7 +17,8 @@ SCRIPT = "echo started; read line; printf %q $((6 * 7))"
 
 
 def find_c_library():
-    return next(word for word in read_file("/proc/self/maps").decode().split() if "/libc.so" in word)
+    words = read_file("/proc/self/maps").decode().split()
+    return next(word for word in words if "/libc.so" in word)
 
 
 def get_cached_kib(process_id, path):
