@@ -204,6 +204,11 @@ void add_control_subcommands(CLI::App& app) {
   revoke.add_option<double>("--wait-seconds", "wait_seconds",
                             "With --pid: time to wait for the release", 10);
   revoke.add_option<std::string>("--reason", "reason", "Text for the audit log");
+
+  add_admin_subcommand(app, "fences", "List the kernel clients that have lost a lock");
+  SubcommandBuilder unfence{app, "unfence", "Let a kernel client change files without a remount"};
+  unfence.add_option<std::string>("FENCE_ID", "fence_id", "From `rangefs admin fences`")
+      ->required();
 }
 
 }  // namespace

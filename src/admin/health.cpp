@@ -6,6 +6,25 @@
 #include "admin/server_slot.h"
 
 namespace rangefs {
+namespace {
+
+void check_fences(const std::vector<FenceReport>& fences, Health& health) {
+  const auto has_returned = [](const FenceReport& fence) { return fence.client.client_id != 0; };
+  if (const auto count = std::ranges::count_if(fences, has_returned); count > 0) {
+    health.warnings.push_back(
+        fmt::format("kernel clients that have lost a lock, and can change no file until they "
+                    "remount: {}; `rangefs admin fences` names them",
+                    count));
+  }
+  if (const auto count = std::ranges::count(fences, false, &FenceReport::is_confirmed); count > 0) {
+    health.warnings.push_back(
+        fmt::format("fences of kernel clients that wait for etcd or another replica group: {}; "
+                    "their lost locks do not pass on until then",
+                    count));
+  }
+}
+
+}  // namespace
 
 void check_server_health(const AttachedServer& attached, Health& health) {
   const ServerStatistics statistics = attached.server.get_statistics();
@@ -24,6 +43,7 @@ void check_server_health(const AttachedServer& attached, Health& health) {
                     "accept-partial-restore PATH`",
                     file_ids.size(), paths.empty() ? "" : paths.front()));
   }
+  check_fences(attached.server.list_fences(), health);
   const GraceReport grace = attached.server.get_grace_report();
   if (grace.is_active && grace.waiting_file_count > 0) {
     health.warnings.push_back(fmt::format(

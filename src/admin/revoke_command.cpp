@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "admin/durable_changes.h"
 #include "admin/report_json.h"
 
 namespace rangefs {
@@ -24,26 +25,6 @@ tl::expected<ClientReport, std::string> find_client(const NfsServer& server,
     if (format_client_id(client.name.client_id) == shown_id) return std::move(client);
   }
   return tl::make_unexpected(fmt::format("no client has client_id={}", text));
-}
-
-/// Waits until a restart or a failover would keep the revocation that `attached` has just made.
-tl::expected<void, std::string> wait_until_durable(const ServerSlot& slot,
-                                                   std::shared_ptr<AttachedServer> attached) {
-  constexpr auto kTimeout = 30s;
-  const LogPosition position = attached->store.get_last_position();
-  const std::weak_ptr<AttachedServer> instance = attached;
-  const TimePoint deadline = BootClock::now() + kTimeout;
-  while (attached->store.get_durable_position() < position) {
-    attached.reset();
-    std::this_thread::sleep_for(5ms);
-    attached = slot.get_server();
-    if (!attached || attached != instance.lock() || BootClock::now() >= deadline) {
-      return tl::make_unexpected(
-          "the revocation is not durable, so a restart or a failover can undo it: check `rangefs "
-          "admin health`, and repeat the command on the server that serves");
-    }
-  }
-  return {};
 }
 
 /// Waits for the release without holding the server between polls.

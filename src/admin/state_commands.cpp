@@ -10,6 +10,7 @@
 #include <tuple>
 
 #include "admin/encoded_table.h"
+#include "admin/fence_commands.h"
 #include "admin/party_names.h"
 #include "admin/report_json.h"
 #include "admin/revoke_command.h"
@@ -317,6 +318,10 @@ void add_state_commands(const CommandRegistrar& register_command, const ServerSl
   add_command("waits", AdminAccess::kReadOnly, list_waits);
   register_command("revoke", AdminAccess::kPrivileged,
                    [&slot](const AdminRequest& request) { return revoke_locks(slot, request); });
+  // A fence's ID would let anybody guess the client's verifier.
+  add_command("fences", AdminAccess::kPrivileged, list_fences);
+  register_command("unfence", AdminAccess::kPrivileged,
+                   [&slot](const AdminRequest& request) { return clear_fence(slot, request); });
   register_command("recall", AdminAccess::kPrivileged,
                    [&slot](const AdminRequest& request) -> AdminResult {
                      auto attached = slot.wait_for_serving_server();

@@ -29,12 +29,14 @@ bool has_pending_volume(const VolumeMap& map) {
 VolumeService::VolumeService(VolumeServiceOptions options)
     : options_(std::move(options)),
       addresses_(options_.group.referral_addresses),
+      fences_(options_.group, options_.has_lease),
       thread_(std::bind_front(&VolumeService::run_updates, this)) {}
 
 void VolumeService::attach_server(NfsServer& server, Store& store) {
   const std::scoped_lock lock{mutex_};
   server_ = &server;
   store_ = &store;
+  fences_.attach_server(server, store);
   pending_volume_ids_.clear();
   apply_map();
 }
@@ -44,6 +46,7 @@ void VolumeService::detach_server() {
   is_map_applied_ = false;
   server_ = nullptr;
   store_ = nullptr;
+  fences_.detach_server();
 }
 
 std::vector<std::string> VolumeService::list_local_paths() {
@@ -189,6 +192,7 @@ void VolumeService::apply_map() {
   for (const auto& [path, security] : map_->parents) parents[split_volume_path(path)] = security;
   if (!is_root_group()) server_->set_volume_parents(parents);
   server_->set_holds_namespace_root(is_root_group());
+  fences_.apply_map(*map_);
   is_map_applied_ = true;
 }
 

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "cluster/fence_service.h"
 #include "cluster/referral_addresses.h"
 #include "cluster/volume_map.h"
 #include "replication/transport/group_config.h"
@@ -57,6 +58,7 @@ class VolumeService {
 
   VolumeServiceOptions options_;
   ReferralAddresses addresses_;  ///< Used on the service's thread.
+  FenceService fences_;
   std::atomic<bool> is_map_applied_ = false;
 
   std::mutex mutex_;

@@ -3,6 +3,7 @@
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/holders.h"
 #include "state/delegation/recalls.h"
+#include "state/linux_compat/lock_users.h"
 #include "state/model/file_waits.h"
 #include "state/operations/compound_runner.h"
 #include "state/recovery/call_records.h"
@@ -31,8 +32,9 @@ void run_deferred_work(EventContext& context) {
 }  // namespace
 
 NfsServer::NfsServer(Store& store, NfsServerOptions options, TimePoint now)
-    : state_(std::make_unique<ServerState>(store, std::move(options),
-                                           EventHandlers{run_deferred_work, check_file}, now)) {
+    : state_(std::make_unique<ServerState>(
+          store, std::move(options),
+          EventHandlers{run_deferred_work, check_file, prepare_revocation}, now)) {
   start_grace(*state_);
   start_call_record_expiry(*state_);
 }

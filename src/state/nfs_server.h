@@ -74,6 +74,19 @@ class NfsServer {
   /// Counts the process's lock owners that have locks at the server.
   [[nodiscard]] size_t count_process_owners(uint64_t client_id, uint32_t process_id) const;
 
+  // The fences of Linux clients; see state/linux_compat/fences.h. A change is durable once the
+  // store's last position is.
+  [[nodiscard]] std::vector<FenceReport> list_fences() const;
+  /// Returns false unless this replica group owns the fence.
+  bool clear_fence(uint64_t fence_id);
+  /// While true, a Linux client's lost lock passes on only after `confirm_fences`.
+  void set_has_peer_groups(bool has_peer_groups);
+  [[nodiscard]] FenceList get_own_fences() const;
+  /// `applied_versions` has the version of this group's fences that each peer group has stored.
+  void confirm_fences(std::span<const uint64_t> applied_versions);
+  /// Replaces the fences that `group` owns. `fence_ids` is sorted.
+  void import_fences(const std::string& group, std::span<const uint64_t> fence_ids);
+
   /// See state/recovery/restore_marks.h.
   void set_restore_mark(FileId file_id, bool is_marked);
   [[nodiscard]] std::vector<FileId> list_restore_marks();

@@ -123,13 +123,18 @@ void Guest::forward_nfs_port(const std::string& address) {
   agent_->fork_process()->start_call(SYS_execve, {"/forward", 0, 0});
 }
 
-int Guest::get_call_count(const std::string& name) {
-  const int descriptor = agent_->open_file("/proc/self/mountstats", O_RDONLY);
-  std::string statistics;
-  for (std::string part; !(part = agent_->read_text(descriptor, std::ssize(statistics))).empty();) {
-    statistics += part;
+std::string Guest::read_file(const std::string& path) {
+  const int descriptor = agent_->open_file(path, O_RDONLY);
+  std::string text;
+  for (std::string part; !(part = agent_->read_text(descriptor, std::ssize(text))).empty();) {
+    text += part;
   }
   agent_->close_file(descriptor);
+  return text;
+}
+
+int Guest::get_call_count(const std::string& name) {
+  const std::string statistics = read_file("/proc/self/mountstats");
   const std::string label = " " + name + ": ";
   const size_t position = statistics.find(label);
   if (position == std::string::npos) throw std::runtime_error("no procedure named " + name);

@@ -26,6 +26,8 @@ class Guest {
   void forward_nfs_port(const std::string& address);
   /// Fork it for each process that the test needs.
   Agent& get_agent() { return *agent_; }
+  /// The whole text of the guest's file at `path`.
+  std::string read_file(const std::string& path);
   /// How often the mount has sent the procedure `name` of /proc/self/mountstats, such as "LOCK".
   int get_call_count(const std::string& name);
 

@@ -236,6 +236,11 @@ TEST_F(KernelClientTest, FailsWritesAfterRevocation) {
 class KernelDefaultsTest : public KernelClientTest {
  protected:
   KernelDefaultsTest() { server_arguments_.clear(); }
+
+  bool has_guest_locks() { return !guest_->read_file("/proc/locks").empty(); }
+  bool has_kernel_client() {
+    return guest_->read_file("/proc/fs/nfsfs/servers").find("\nv4") != std::string::npos;
+  }
 };
 
 TEST_F(KernelDefaultsTest, ClientThatIsCutOffGrantsNoLock) {
@@ -284,7 +289,7 @@ TEST_F(KernelDefaultsTest, RevokedClientNeitherResendsItsWritesNorReclaimsItsLoc
   contact_server();
   journal.agent.make_call(SYS_fsync, {journal.descriptor});
   EXPECT_EQ(new_journal.agent.read_text(new_journal.descriptor), "fresh");
-  const AgentFile reopened = open_in_guest("journal");
+  const AgentFile reopened = open_file(fork_agent(guest_->get_agent()), "/mnt/journal", O_RDONLY);
   EXPECT_EQ(reopened.agent.read_text(reopened.descriptor), "fresh");
 
   server_->restart();
@@ -292,6 +297,110 @@ TEST_F(KernelDefaultsTest, RevokedClientNeitherResendsItsWritesNorReclaimsItsLoc
   EXPECT_EQ(guest_->get_call_count("LOCK"), 1);
   EXPECT_EQ(successor.wait_for_lock(0), 0);
 }
+
+TEST_F(KernelDefaultsTest, RevokedClientChangesNothingUntilItRemounts) {
+  start_guest(6);
+  MountProcess& mount = start_mount();
+  write_text_file(mount.get_path(), "first");
+  const AgentFile guard = open_in_guest("guard");
+  Agent& holder = guard.agent;
+  ASSERT_EQ(guard.try_lock(0), 0);
+  const AgentFile draft = open_file(holder, "/mnt/draft");
+  ASSERT_EQ(holder.write_text(draft.descriptor, 0, "stale"), 5);
+  ASSERT_EQ(holder.close_file(draft.descriptor), 0);
+  proxy_->hold_traffic();
+  holder.start_call(SYS_rename, {"/mnt/draft", "/mnt/ledger"});
+  ASSERT_EQ(open_file(mount.get_path("guard")).wait_for_lock(0), 0);
+  write_text_file(mount.get_path(), "fresh");
+
+  proxy_->release_traffic();
+  EXPECT_EQ(holder.finish_call(), -EIO);
+  EXPECT_EQ(holder.make_call(SYS_truncate, {"/mnt/ledger", 0}), -EIO);
+  EXPECT_EQ(holder.open_file("/mnt/ledger", O_RDWR), -EIO);
+  EXPECT_EQ(read_text_file(mount.get_path()), "fresh");
+
+  holder.close_file(guard.descriptor);
+  ASSERT_TRUE(wait_until([&] { return holder.make_call(SYS_umount2, {"/mnt", 0}) == 0; }));
+  ASSERT_TRUE(wait_until([&] { return !has_kernel_client(); }));
+  guest_->mount_server(proxy_->get_address(), "vers=4.2");
+  EXPECT_EQ(holder.make_call(SYS_rename, {"/mnt/draft", "/mnt/ledger"}), 0);
+}
+
+TEST_F(KernelDefaultsTest, WriteWaitSendsAWriteBeforeTheUnlockOfItsGuard) {
+  start_guest(90, "vers=4.2,write=wait");
+  MountProcess& mount = start_mount();
+  const AgentFile guard = open_in_guest("guard");
+  const AgentFile ledger = open_file(guard.agent, "/mnt/ledger");
+  ASSERT_EQ(guard.try_lock(0), 0);
+  ASSERT_EQ(ledger.agent.write_text(ledger.descriptor, 0, "old"), 3);
+  ASSERT_EQ(guard.unlock_record(0), 0);
+  ASSERT_EQ(open_file(mount.get_path("guard")).wait_for_lock(0), 0);
+  EXPECT_EQ(read_text_file(mount.get_path()), "old");
+  write_text_file(mount.get_path(), "new");
+  ASSERT_EQ(ledger.agent.close_file(ledger.descriptor), 0);
+  EXPECT_EQ(read_text_file(mount.get_path()), "new");
+}
+
+enum class KillTime : bool { kDuringRestart, kAfterReclaim };
+
+void PrintTo(KillTime time, std::ostream* output) {
+  *output << (time == KillTime::kDuringRestart ? "DuringRestart" : "AfterReclaim");
+}
+
+class KilledWriterTest : public KernelDefaultsTest,
+                         public ::testing::WithParamInterface<KillTime> {};
+
+// The write waits for the reclaim of a stopped mount.
+TEST_P(KilledWriterTest, GuardPassesOnOnlyAfterThePendingDirectWrite) {
+  start_guest(90);
+  const AgentFile guard = open_in_guest("guard");
+  Agent& writer = guard.agent;
+  const AgentFile ledger = open_file(writer, "/mnt/ledger", O_RDWR | O_CREAT | O_DIRECT);
+  const bool is_during_restart = GetParam() == KillTime::kDuringRestart;
+  const AgentFile successor =
+      is_during_restart ? open_file(start_mount().get_path("guard")) : open_in_guest("guard");
+  const int64_t writer_id = writer.make_call(SYS_getpid);
+  ASSERT_EQ(guard.try_lock(0), 0);
+  MountProcess& mount = start_mount();
+  const AgentFile observer = open_file(mount.get_path());
+  mount.get_process().pause();
+
+  const auto start_write = [&] {
+    writer.start_call(SYS_pwrite64, {ledger.descriptor, "old", 3, 0});
+  };
+  const auto kill_writer = [&] {
+    EXPECT_EQ(guest_->get_agent().make_call(SYS_kill, {writer_id, SIGKILL}), 0);
+    // Linux removes the lock from its own table before it sends the LOCKU.
+    EXPECT_TRUE(wait_until([&] { return !has_guest_locks(); }));
+  };
+  if (is_during_restart) {
+    proxy_->hold_traffic();
+    start_write();
+    EXPECT_TRUE(
+        wait_until([&] { return proxy_->get_buffered_byte_count(Direction::kToServer) > 0; }));
+    kill_writer();
+    server_->restart();
+    proxy_->cut_connections();
+    // The write then returns so late that only its attempt on the previous session announces it.
+    proxy_->set_delay(Direction::kToServer, std::chrono::milliseconds{500});
+    proxy_->release_traffic();
+  } else {
+    server_->restart();
+    contact_server();
+    start_write();
+    EXPECT_TRUE(wait_until([&] { return guest_->get_call_count("WRITE") > 0; }));
+    kill_writer();
+  }
+  contact_server();
+  successor.agent.start_lock(successor.descriptor, F_SETLKW, 0);
+  EXPECT_TRUE(successor.agent.is_call_pending(std::chrono::seconds{3}));
+  mount.get_process().resume();
+  ASSERT_EQ(successor.agent.finish_call(), 0);
+  EXPECT_EQ(observer.agent.read_text(observer.descriptor), "old");
+}
+
+INSTANTIATE_TEST_SUITE_P(KillTimes, KilledWriterTest,
+                         ::testing::Values(KillTime::kDuringRestart, KillTime::kAfterReclaim));
 
 TEST_F(KernelDefaultsTest, LocksOutlastAModeChangeAndARestart) {
   start_guest(90);

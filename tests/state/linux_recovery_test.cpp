@@ -58,6 +58,7 @@ TEST_F(LinuxRecoveryTest, WriteOfALockThatWasNotReclaimedHarmsNoOtherClient) {
   restart_server();
   file = reclaim_open(kernel, file);
   kernel.complete_reclaims();
+  advance_time(500ms);
 
   TestClient& clerk = add_client("clerk");
   const OpenFile other = clerk.open_file("ledger");
@@ -66,13 +67,14 @@ TEST_F(LinuxRecoveryTest, WriteOfALockThatWasNotReclaimedHarmsNoOtherClient) {
   ASSERT_EQ(write_record(clerk, other, 0), Status::kOk);
   clerk.unlock_record(other, 0);
   ASSERT_EQ(write_record(clerk, other, 2), Status::kOk);
-  advance_time(3 * kLease, {&clerk});
   EXPECT_EQ(write_record(kernel, file, 0), Status::kIo);
   EXPECT_EQ(write_record(kernel, file, 1), Status::kOk);
   EXPECT_EQ(write_record(kernel, file, 2), Status::kIo);
 
   // The new lock may guard record 2, but record 0 has a lock of its own.
-  ASSERT_EQ(kernel.lock_record(kernel.open_file("guard"), 0), Status::kOk);
+  const OpenFile guard = kernel.open_file("guard");
+  ASSERT_EQ(kernel.lock_record(guard, 0), Status::kGrace);
+  ASSERT_EQ(kernel.lock_record(guard, 0), Status::kOk);
   EXPECT_EQ(write_record(kernel, file, 2), Status::kOk);
   EXPECT_EQ(write_record(kernel, file, 0), Status::kIo);
   ASSERT_EQ(kernel.lock_record(file, 0), Status::kOk);
@@ -154,6 +156,7 @@ TEST_F(LinuxRecoveryTest, UpgradeAfterADowngradeIsReclaimedAsExclusive) {
   restart_server();
   ASSERT_EQ(kernel.lock_record(reclaim_open(kernel, file), 0, LockType::kWrite, true), Status::kOk);
   kernel.complete_reclaims();
+  advance_time(1s);
   TestClient& clerk = add_client("clerk");
   EXPECT_EQ(clerk.lock_record(clerk.open_file("ledger"), 0, LockType::kRead), Status::kDenied);
 }

@@ -10,3 +10,6 @@ The version that was read is older than 6.12, which behaves alike.
 the open's stateid, as an ordinary unlocked write does. Refusing it would refuse those too.
 
 **Test.** `wire/kernel_guard_lock_skips_write_back` stays open. It replays Linux's requests with a raw client.
+
+**Later.** With the mount option `write=wait`, `nfs_file_write` returns only after the write-back, so no dirty page outlives the
+lock. `WriteWaitSendsAWriteBeforeTheUnlockOfItsGuard` passes with Linux 6.1 and 6.12. Cached reads and mappings are unchanged.

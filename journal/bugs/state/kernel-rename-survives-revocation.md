@@ -10,3 +10,5 @@ and `_nfs4_do_setattr` sends the zero stateid without an open file.
 recovery. The server could only refuse all of that host's renames and truncations from then on.
 
 **Test.** `wire/kernel_rename_survives_revocation` stays open. It replays Linux's requests with a raw client.
+
+**Later.** [The guard for the kernel client](../../design/state/kernel-client-guard.md) replaced this analysis and its fix.

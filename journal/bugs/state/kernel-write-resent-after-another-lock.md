@@ -18,3 +18,5 @@ slot in a new session. Refusing both would fail such programs for minutes after 
 expects that only for a record that was written without a lock of its own.
 
 **Cost.** In the window, an intended unlocked overwrite of such bytes fails with `EIO` after a new lock too.
+
+**Later.** [The guard for the kernel client](../../design/state/kernel-client-guard.md) replaced this analysis and its fix.

@@ -20,3 +20,5 @@ Delaying each LOCKU until the retry was not attempted. One stopped client would 
 **Tests.** `wire/killed_kernel_write_is_retried`. `--same-host` stays open.
 
 **Cost.** A live program's unlocked write gets `EIO` in the same sequence, instead of replacing the other client's bytes.
+
+**Later.** [The guard for the kernel client](../../design/state/kernel-client-guard.md) replaced this analysis and its fix.

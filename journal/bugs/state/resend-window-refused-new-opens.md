@@ -13,3 +13,5 @@ rewrote it. For minutes, the kernel client's writes to it failed with `EIO`. The
 
 **No fix exists for the rest** (`--writable`). A new write through a reclaimed writable open looks like a resent one, so accepting it
 would reopen 2.2. Linux shares one open among a user's descriptors.
+
+**Later.** [The guard for the kernel client](../../design/state/kernel-client-guard.md) replaced this analysis and its fix.

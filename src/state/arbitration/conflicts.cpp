@@ -83,7 +83,8 @@ Status wait_for_grace_and_recall(Compound& compound, FileState& file, FileUse us
                                  LockRange range) {
   const bool is_server_wide =
       compound.get_server().must_wait_for_server_wide_grace(use == FileUse::kRead);
-  if ((is_server_wide || file.grace_count > 0) &&
+  const bool is_lock = use == FileUse::kSharedLock || use == FileUse::kExclusiveLock;
+  if ((is_server_wide || file.grace_count > (is_lock ? 0 : file.resend_grace_count)) &&
       !is_delegated_use(file, compound.get_client(), use)) {
     if (is_server_wide) return Status::kGrace;
     continue_retried_wait(compound, file, use, range);

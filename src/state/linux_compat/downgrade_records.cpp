@@ -20,9 +20,9 @@ void record_downgrade(Compound& compound, const FileState& file, std::string_vie
                             .owner = std::string{owner},
                             .first_offset = lock.range.first,
                             .last_offset = lock.range.last};
-  const std::scoped_lock records_lock{server.linux_records.mutex};
-  LinuxRecords::Downgrade& downgrade =
-      server.linux_records.downgrades[{client.record_id, file.id, stored.owner}];
+  const std::scoped_lock records_lock{server.kernel_clients.mutex};
+  KernelClientRecords::Downgrade& downgrade =
+      server.kernel_clients.downgrades[{client.record_id, file.id, stored.owner}];
   if (downgrade.record_id == 0) downgrade.record_id = server.next_record_id++;
   downgrade.range = lock.range;
   server.raise_barrier(server.store.put_row({downgrade.record_id}, stored));
@@ -31,8 +31,8 @@ void record_downgrade(Compound& compound, const FileState& file, std::string_vie
 void erase_downgrade(ServerState& server, const Client& client, FileId file_id,
                      std::string_view owner) {
   if (!client.is_linux) return;
-  const std::scoped_lock lock{server.linux_records.mutex};
-  if (const auto node = server.linux_records.downgrades.extract(
+  const std::scoped_lock lock{server.kernel_clients.mutex};
+  if (const auto node = server.kernel_clients.downgrades.extract(
           {client.record_id, file_id, std::string{owner}})) {
     server.raise_barrier(server.store.erase_row<DowngradeRow>({node.mapped().record_id}));
   }
@@ -42,7 +42,7 @@ std::vector<HeldLock> apply_downgrade(Compound& compound, std::string_view owner
                                       const HeldLock& lock) {
   const Client& client = compound.get_client();
   if (!client.is_linux) return {lock};
-  LinuxRecords& records = compound.get_server().linux_records;
+  KernelClientRecords& records = compound.get_server().kernel_clients;
   const std::scoped_lock records_lock{records.mutex};
   const auto entry =
       records.downgrades.find({client.record_id, compound.current.file_id, std::string{owner}});
@@ -60,7 +60,7 @@ void load_downgrades(ServerState& server, const RecordedFilePredicate& is_record
       server.store.erase_row<DowngradeRow>(key);
       continue;
     }
-    server.linux_records.downgrades[{row.client_record_id, row.file_id, row.owner}] = {
+    server.kernel_clients.downgrades[{row.client_record_id, row.file_id, row.owner}] = {
         key.id, {row.first_offset, row.last_offset}};
   }
 }

@@ -1,97 +1,261 @@
 #include "state/linux_compat/lock_users.h"
 
+#include "state/linux_compat/fences.h"
 #include "state/session/client_record.h"
 
 namespace rangefs {
 namespace {
 
-/// A host that never returns leaves its record. Requires the records' mutex.
-void erase_oldest_lock_user(ServerState& server) {
-  auto& users = server.linux_records.lock_users;
-  const auto oldest = std::ranges::min_element(users, {}, [](const auto& entry) {
-    return std::pair{entry.second.lock_time, entry.second.record_id};
-  });
-  server.store.erase_row<KernelClientRow>({oldest->second.record_id});
-  users.erase(oldest);
+using Identity = KernelClientRecords::Identity;
+using LockUser = KernelClientRecords::LockUser;
+using LockUserIterator = std::map<Identity, LockUser>::iterator;
+
+/// Linux uses this verifier to discard its state without a reboot.
+constexpr nfs::Verifier kPurgeVerifier{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
+
+// The functions in this namespace require the records' mutex, unless they are timers.
+
+Identity get_identity(const Client& client) { return {client.name.owner, client.verifier}; }
+
+/// Precondition: the row has a verifier, as each fenced one does.
+uint64_t get_fence_id(const KernelClientRow& row) {
+  return make_fence_id(row.owner, row.verifier.value_or(nfs::Verifier{}));
+}
+
+bool has_principal(const KernelClientRow& row, const Principal& principal) {
+  return row.uid == principal.uid && row.peer_identity == principal.peer_identity;
+}
+
+void store_row(ServerState& server, LockUser& user) {
+  if (user.record_id == 0) user.record_id = server.next_record_id++;
+  user.position = server.store.put_row({user.record_id}, user.row);
+}
+
+LogPosition erase_lock_user(ServerState& server, LockUserIterator entry) {
+  const auto node = server.kernel_clients.lock_users.extract(entry);
+  const LockUser& user = node.mapped();
+  if (user.row.is_fenced) erase_fence(server.kernel_clients, get_fence_id(user.row));
+  return server.store.erase_row<KernelClientRow>({user.record_id});
+}
+
+LockUser& add_lock_user(ServerState& server, const Client& client) {
+  auto& users = server.kernel_clients.lock_users;
+  if (const auto entry = users.find(get_identity(client)); entry != users.end()) {
+    return entry->second;
+  }
+  // A host that never returns leaves its row.
+  if (users.size() > 2 * server.options.limits.max_clients) {
+    erase_lock_user(server, std::ranges::min_element(users, {}, [](const auto& entry) {
+                      const LockUser& user = entry.second;
+                      return std::tuple{user.row.is_fenced || user.row.owner.empty(),
+                                        user.lock_time, user.record_id};
+                    }));
+  }
+  LockUser& user = users[get_identity(client)];
+  user.row = {.owner = client.name.owner,
+              .uid = client.principal.uid,
+              .peer_identity = client.principal.peer_identity,
+              .verifier = client.verifier,
+              .host = client.name.host,
+              .address = client.name.address};
+  store_row(server, user);
+  return user;
+}
+
+/// Returns whether every group has confirmed the fence.
+bool set_fence(ServerState& server, LockUser& user) {
+  if (!std::exchange(user.row.is_fenced, true)) {
+    store_row(server, user);
+    server.raise_barrier(user.position);
+    add_fence(server.kernel_clients, get_fence_id(user.row));
+  }
+  return is_fence_confirmed(server.kernel_clients, get_fence_id(user.row));
+}
+
+/// The rows of each boot of `owner`.
+std::vector<LockUserIterator> list_boots(KernelClientRecords& records, const std::string& owner) {
+  std::vector<LockUserIterator> boots;
+  for (auto entry = records.lock_users.lower_bound({owner, std::nullopt});
+       entry != records.lock_users.end() && entry->first.first == owner; ++entry) {
+    boots.push_back(entry);
+  }
+  return boots;
 }
 
 void expire_lock_user(EventContext& context, const std::shared_ptr<Client>& client) {
   ServerState& server = context.server;
-  {
-    auto& users = server.linux_records.lock_users;
-    const std::scoped_lock lock{server.linux_records.mutex};
-    // First, because a revocation releases them.
-    const bool has_locks = client->delegation_count > 0 || client->lock_count > 0;
-    if (client->is_revoked || client->is_fenced) return;
-    const auto entry = users.find({client->name.owner, client->principal});
-    if (entry != users.end() && has_locks) {
-      entry->second.lock_time = server.get_lease_time();
-    } else if (entry != users.end() &&
-               server.get_lease_time() > entry->second.lock_time + server.options.lease) {
-      server.store.erase_row<KernelClientRow>({entry->second.record_id});
-      users.erase(entry);
-    }
-  }
+  auto& users = server.kernel_clients.lock_users;
+  const std::scoped_lock lock{server.kernel_clients.mutex};
+  // First, because a revocation releases them.
+  const bool has_locks = client->may_hold_locks();
+  if (client->is_revoked || client->is_fenced) return;
   start_lock_user_expiry(server, client);
+  const auto entry = users.find(get_identity(*client));
+  if (entry == users.end() || entry->second.row.is_fenced) return;
+  if (has_locks) {
+    entry->second.lock_time = server.get_lease_time();
+  } else if (server.get_lease_time() > entry->second.lock_time + server.options.lease) {
+    erase_lock_user(server, entry);
+  }
 }
 
-/// The record with an empty owner, which no client can have, stands for all unknown lock users.
-void add_unknown_lock_users(ServerState& server, uint64_t record_id) {
-  server.linux_records.lock_users[{}] = {.record_id = record_id, .lock_time = kNever};
-  server.timers.add_timer(server.options.retention_period, [record_id](EventContext& context) {
-    const std::scoped_lock lock{context.server.linux_records.mutex};
-    context.server.linux_records.lock_users.erase({std::string{}, Principal{}});
-    context.server.store.erase_row<KernelClientRow>({record_id});
-  });
+/// The row with an empty owner, which no client can have, stands for all unknown lock users.
+void expire_unknown_lock_users(EventContext& context) {
+  KernelClientRecords& records = context.server.kernel_clients;
+  const std::scoped_lock lock{records.mutex};
+  if (const auto entry = records.lock_users.find({}); entry != records.lock_users.end()) {
+    erase_lock_user(context.server, entry);
+  }
 }
 
 }  // namespace
 
-void record_lock_user(Compound& compound) {
-  const Client& client = compound.get_client();
-  if (!client.is_linux) return;
-  ServerState& server = compound.get_server();
-  auto& users = server.linux_records.lock_users;
-  const std::scoped_lock lock{server.linux_records.mutex};
-  if (users.size() > 2 * server.options.limits.max_clients) erase_oldest_lock_user(server);
-  LinuxRecords::LockUser& user = users[{client.name.owner, client.principal}];
-  user.lock_time = server.get_lease_time();
-  if (user.record_id == 0) {
-    user.record_id = server.next_record_id++;
-    user.position = server.store.put_row(
-        {user.record_id}, KernelClientRow{.owner = client.name.owner,
-                                          .uid = client.principal.uid,
-                                          .peer_identity = client.principal.peer_identity});
+void load_lock_users(ServerState& server, bool is_restored) {
+  KernelClientRecords& records = server.kernel_clients;
+  const std::scoped_lock lock{records.mutex};
+  load_fences(server);
+  for (const auto& [key, row] : load_record_rows<KernelClientRow>(server)) {
+    // Release 0.4.0 stored one row for each principal of an owner.
+    if (!records.lock_users.try_emplace({row.owner, row.verifier}, LockUser{row, key.id}).second) {
+      server.store.erase_row<KernelClientRow>(key);
+    }
+    if (row.is_fenced) add_fence(records, get_fence_id(row));
   }
+  const bool is_recorded = server.store.find_row<LockUsersRecordedRow>({}).has_value();
+  // Every instance stores its lease period before its first reply.
+  if (is_restored || (!is_recorded && server.store.get_lease_seconds() != 0)) {
+    LockUser& unknown_users = records.lock_users[{}];
+    store_row(server, unknown_users);
+    server.raise_barrier(unknown_users.position);
+  }
+  if (!is_recorded) server.store.put_row({}, LockUsersRecordedRow{});
+  if (records.lock_users.contains({})) {
+    server.timers.add_timer(server.options.retention_period, expire_unknown_lock_users);
+  }
+}
+
+void record_lock_user(Compound& compound) {
+  if (!compound.get_client().is_linux) return;
+  ServerState& server = compound.get_server();
+  const std::scoped_lock lock{server.kernel_clients.mutex};
+  LockUser& user = add_lock_user(server, compound.get_client());
+  user.lock_time = server.get_lease_time();
   compound.require_durable(user.position);
 }
 
-bool is_lock_user(ServerState& server, const std::string& owner, const Principal& principal) {
-  const std::scoped_lock lock{server.linux_records.mutex};
-  return server.linux_records.lock_users.contains({owner, principal});
-}
-
-void record_unknown_lock_users(ServerState& server) {
-  if (is_lock_user(server, {}, {})) return;
-  const uint64_t record_id = server.next_record_id++;
-  server.raise_barrier(server.store.put_row({record_id}, KernelClientRow{}));
-  add_unknown_lock_users(server, record_id);
+bool is_lock_user(ServerState& server, const std::string& owner, const nfs::Verifier& verifier) {
+  const auto& users = server.kernel_clients.lock_users;
+  const std::scoped_lock lock{server.kernel_clients.mutex};
+  return users.contains({owner, verifier}) || users.contains({owner, std::nullopt});
 }
 
 bool may_be_lock_user(ServerState& server, const Client& client) {
-  return client.is_linux && (is_lock_user(server, client) || is_lock_user(server, {}, {}));
+  return client.is_linux &&
+         (is_lock_user(server, client.name.owner, client.verifier) || is_lock_user(server, {}, {}));
 }
 
 void start_lock_user_expiry(ServerState& server, const std::shared_ptr<Client>& client) {
-  if (!client->is_linux) return;
   server.timers.add_timer(server.get_lease_time() + server.options.lease, client, expire_lock_user);
 }
 
-void load_lock_users(ServerState& server) {
-  for (const auto& [key, row] : load_record_rows<KernelClientRow>(server)) {
-    server.linux_records.lock_users[{row.owner, {row.uid, row.peer_identity}}].record_id = key.id;
-    if (row.owner.empty()) add_unknown_lock_users(server, key.id);
+void record_client_boot(ServerState& server, const Client& client) {
+  if (!client.is_linux || client.verifier == kPurgeVerifier) return;
+  const std::scoped_lock lock{server.kernel_clients.mutex};
+  bool has_row_without_verifier = false;
+  for (const LockUserIterator entry : list_boots(server.kernel_clients, client.name.owner)) {
+    const KernelClientRow& row = entry->second.row;
+    has_row_without_verifier |= !row.verifier;
+    // Another principal may only be claiming the owner.
+    if (row.verifier && *row.verifier != client.verifier && has_principal(row, client.principal)) {
+      erase_lock_user(server, entry);
+    }
   }
+  if (!has_row_without_verifier) return;
+  // In this order, so that a crash leaves one of the two rows.
+  add_lock_user(server, client);
+  auto& users = server.kernel_clients.lock_users;
+  if (const auto entry = users.find({client.name.owner, std::nullopt}); entry != users.end()) {
+    erase_lock_user(server, entry);
+  }
+}
+
+void record_unmount(Compound& compound, const Client& client) {
+  if (!client.is_linux || !client.is_confirmed) return;
+  ServerState& server = compound.get_server();
+  auto& users = server.kernel_clients.lock_users;
+  const std::scoped_lock lock{server.kernel_clients.mutex};
+  if (const auto entry = users.find(get_identity(client)); entry != users.end()) {
+    compound.require_durable(erase_lock_user(server, entry));
+  }
+}
+
+bool fence_lock_user(ServerState& server, const Client& client) {
+  const std::scoped_lock lock{server.kernel_clients.mutex};
+  return set_fence(server, add_lock_user(server, client));
+}
+
+bool prepare_revocation(ServerState& server, const Client& client) {
+  if (!client.is_linux) return true;
+  const bool loses_lock =
+      client.may_hold_locks() || (client.recovery && !client.is_reclaim_complete &&
+                                  is_lock_user(server, client.name.owner, client.verifier));
+  return !loses_lock || fence_lock_user(server, client);
+}
+
+bool prepare_absent_revocation(ServerState& server, const std::string& owner,
+                               const Principal& principal) {
+  const std::scoped_lock lock{server.kernel_clients.mutex};
+  bool is_confirmed = true;
+  for (const LockUserIterator entry : list_boots(server.kernel_clients, owner)) {
+    LockUser& user = entry->second;
+    // Without a verifier, the fence has to wait for the refused reclaim.
+    if (user.row.verifier && has_principal(user.row, principal)) {
+      is_confirmed &= set_fence(server, user);
+    }
+  }
+  return is_confirmed;
+}
+
+bool is_fenced_for_changes(ServerState& server, const Client& client) {
+  if (!server.kernel_clients.has_fences) return false;
+  const uint64_t fence_id = make_fence_id(client.name.owner, client.verifier);
+  const std::scoped_lock lock{server.kernel_clients.mutex};
+  return has_fence(server.kernel_clients, fence_id);
+}
+
+std::vector<FenceReport> list_fences(ServerState& server) {
+  const KernelClientRecords& records = server.kernel_clients;
+  if (!records.has_fences) return {};
+  std::vector<FenceReport> reports;
+  const std::scoped_lock registry_lock{server.registry_mutex};
+  const std::scoped_lock lock{server.kernel_clients.mutex};
+  for (const auto& [identity, user] : records.lock_users) {
+    const KernelClientRow& row = user.row;
+    if (!row.is_fenced) continue;
+    FenceReport& report = reports.emplace_back(
+        FenceReport{.fence_id = get_fence_id(row),
+                    .client = {.owner = row.owner, .host = row.host, .address = row.address},
+                    .is_confirmed = is_fence_confirmed(records, get_fence_id(row))});
+    const auto owner = server.owners.find(row.owner);
+    const Client* client = owner == server.owners.end() ? nullptr : owner->second.confirmed.get();
+    if (client != nullptr && client->verifier == row.verifier) report.client = client->name;
+  }
+  for (const auto& [fence_id, group] : records.imported_fences) {
+    reports.push_back({.fence_id = fence_id, .group = group});
+  }
+  return reports;
+}
+
+bool clear_fence(ServerState& server, uint64_t fence_id) {
+  const std::scoped_lock lock{server.kernel_clients.mutex};
+  for (auto& [identity, user] : server.kernel_clients.lock_users) {
+    if (!user.row.is_fenced || get_fence_id(user.row) != fence_id) continue;
+    user.row.is_fenced = false;
+    store_row(server, user);
+    erase_fence(server.kernel_clients, fence_id);
+    return true;
+  }
+  return false;
 }
 
 }  // namespace rangefs

@@ -4,32 +4,57 @@
 // NFS4ERR_NO_GRACE it opens the files again and resends their writes, even if a lost lock guarded
 // them. Only after an error such as NFS4ERR_IO does it give up an open, with its writes and locks.
 //
-// A *lock user* is a Linux client that may have had a lock. Its record outlives revocations and
-// restarts, and makes each refused reclaim of an open fail in that way.
+// A *lock user* is one boot of a Linux client that may have had a lock. Its row outlives
+// revocations and restarts, and holds its fence (see fences.h). Only the client owner and its
+// verifier identify it, so a new certificate or address changes nothing.
+//
+// Any mutex other than that of the records may be held.
 
 #include "state/model/compound.h"
 
 namespace rangefs {
 
-/// Call before the compound's client gets a lock or a delegation. The reply waits for the record.
+/// Called after all other tables are loaded. If `is_restored`, or if the store was last served by a
+/// release that did not record its lock users, any Linux client counts as one until the server has
+/// run for the retention period.
+void load_lock_users(ServerState& server, bool is_restored);
+
+/// Call before the compound's client gets a lock or a delegation. The reply waits for the row.
 void record_lock_user(Compound& compound);
 
-bool is_lock_user(ServerState& server, const std::string& owner, const Principal& principal);
-inline bool is_lock_user(ServerState& server, const Client& client) {
-  return is_lock_user(server, client.name.owner, client.principal);
-}
-
-/// For a restored store, which lacks the records of its source. Stores that any Linux client may
-/// have had a lock, until the server has run for the retention period. Called before any request.
-void record_unknown_lock_users(ServerState& server);
+bool is_lock_user(ServerState& server, const std::string& owner, const nfs::Verifier& verifier);
 
 /// Whether the client is a lock user, or may be an unknown one.
 bool may_be_lock_user(ServerState& server, const Client& client);
 
-/// Call once the client has completed its reclaims. Erases its record whenever it has had no lock
-/// for a lease period.
+/// Call once the client has completed its reclaims. Erases its row whenever it has had no lock for
+/// a lease period, unless it is fenced.
 void start_lock_user_expiry(ServerState& server, const std::shared_ptr<Client>& client);
 
-void load_lock_users(ServerState& server);
+/// For a newly confirmed client. Erases the rows and fences of its earlier boots.
+void record_client_boot(ServerState& server, const Client& client);
+
+/// For DESTROY_CLIENTID, which Linux sends at its last unmount. Erases the client's row and fence.
+void record_unmount(Compound& compound, const Client& client);
+
+/// Fences the client. Returns whether every replica group has confirmed that.
+[[nodiscard]] bool fence_lock_user(ServerState& server, const Client& client);
+
+/// Call before an expired client is revoked, under its mutex. Fences it if it loses a lock, and
+/// returns false until every replica group has confirmed that.
+[[nodiscard]] bool prepare_revocation(ServerState& server, const Client& client);
+
+/// The same for a client that has missed its grace period.
+[[nodiscard]] bool prepare_absent_revocation(ServerState& server, const std::string& owner,
+                                             const Principal& principal);
+
+/// Whether this or another replica group has fenced the client.
+bool is_fenced_for_changes(ServerState& server, const Client& client);
+
+/// This group's fences, and then the imported ones. No mutex may be held.
+std::vector<FenceReport> list_fences(ServerState& server);
+
+/// Returns false unless this group owns the fence.
+bool clear_fence(ServerState& server, uint64_t fence_id);
 
 }  // namespace rangefs

@@ -13,6 +13,7 @@
 #include "state/model/changed_files.h"
 #include "state/model/connection.h"
 #include "state/model/inspection.h"
+#include "state/model/kernel_client_state.h"
 #include "state/model/result.h"
 #include "state/model/timer_queue.h"
 #include "wire/extensions.h"
@@ -201,16 +202,13 @@ struct Client {
   OpenRun open_run;
 
   Duration longest_recall{};
+  KernelClientState kernel;
 
   /// From REGISTER_PROCESS. The tag is 0 for a client that has sent none.
   std::atomic<uint64_t> process_tag = 0;
   std::atomic<bool> serves_other_processes = false;
   /// Open connections whose `latest_client` this is.
   std::atomic<int> own_connection_count = 0;
-  /// See state/linux_compat/resent_writes.h.
-  std::atomic<int> resend_window = 0;
-  std::atomic<bool> has_lock_in_resend_window = false;
-  std::atomic<TimePoint> last_unlock_time{TimePoint::min()};  ///< Only of a Linux client.
   std::atomic<uint64_t> next_stateid_serial = 0;
   std::atomic<uint32_t> recorded_slot_count = 0;  ///< No higher slot has stored a call record.
   std::atomic<size_t> reserved_bytes = 0;
@@ -228,6 +226,7 @@ struct Client {
     return !is_reclaim_complete && has_extensions();
   }
 
+  [[nodiscard]] bool may_hold_locks() const { return lock_count > 0 || delegation_count > 0; }
   /// The verifier, if nothing else tells this client from one that claims its owner and user. The
   /// library's owner is a secret, and it changes its verifier after each idle period.
   [[nodiscard]] std::optional<nfs::Verifier> get_identifying_verifier() const {

@@ -84,6 +84,7 @@ struct Compound : std::enable_shared_from_this<Compound> {
     FileId parked_file_id = 0;
     bool was_parked = false;
     std::shared_ptr<AttributeQuery> attribute_query;
+    std::optional<ChangeAttempt> pending_change;
   } progress;
 
   [[nodiscard]] ServerState& get_server() const { return context->server; }

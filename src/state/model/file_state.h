@@ -26,7 +26,7 @@ struct OpenState {
   uint32_t deny = 0;
   std::string owner;
   absl::btree_map<OwnerId, uint64_t> lock_serials;
-  bool may_resend_writes = false;  ///< See state/linux_compat/resent_writes.h.
+  bool may_resend_writes = false;  ///< See state/linux_compat/resend_window.h.
 };
 
 struct LockState {
@@ -40,15 +40,6 @@ struct LockState {
 struct AccessCounts {
   uint32_t shared = 0;
   uint32_t exclusive = 0;
-};
-
-/// See state/linux_compat/delayed_writes.h.
-struct DelayedWrite {
-  LockRange range;
-  size_t data_hash = 0;
-  TimePoint start_time;
-  LeaseTime expiry;
-  bool is_superseded = false;
 };
 
 /// One client's state on one file. The client's recovery record names the file while it exists.
@@ -65,10 +56,9 @@ struct Holder {
   uint64_t range_sequence = 0;    ///< The highest of the client's range operations on the file.
   /// The part of the file's counts that is the client's own, or has been reported to it.
   std::optional<AccessCounts> known_access_counts;
-  std::unique_ptr<LockTable> superseded_ranges;  ///< See state/linux_compat/resent_writes.h.
+  std::unique_ptr<LockTable> superseded_ranges;  ///< See state/linux_compat/resend_window.h.
   uint32_t recorded_access = 0;                  ///< The kShare* bits that the client may reclaim.
   uint32_t uid = 0;                              ///< Of the latest open, for administrators.
-  std::vector<DelayedWrite> delayed_writes;
 };
 
 /// One byte-range map, shared by all the owner's lock stateids (RFC 8881 section 9.5).
@@ -175,7 +165,9 @@ struct FileState {
   LeaseTime append_deadline{};
   size_t writing_open_count = 0;
   size_t denying_open_count = 0;
-  size_t grace_count = 0;  ///< Unresolved Recovery objects that name this file, and `coverage`.
+  /// Unresolved Recovery objects that name this file, `coverage`, and `resend_grace_count`.
+  size_t grace_count = 0;
+  size_t resend_grace_count = 0;  ///< See state/recovery/resend_grace.h.
   std::optional<WildcardCoverage> coverage;
 
   LockTable locks;

@@ -214,6 +214,21 @@ struct RefusedReclaim {
   std::string status;  ///< The reply, from `format_status`.
 };
 
+/// A Linux client that may change nothing. See state/linux_compat/fences.h.
+struct FenceReport {
+  uint64_t fence_id = 0;
+  std::string group;         ///< The owner of an imported fence. Empty for this group's own.
+  ClientName client;         ///< Of an own fence. Has a `client_id` once the client has returned.
+  bool is_confirmed = true;  ///< By every other replica group.
+};
+
+/// The fences that one replica group owns.
+struct FenceList {
+  uint64_t version = 0;             ///< Changes with the list, and with the server instance.
+  std::vector<uint64_t> fence_ids;  ///< Sorted.
+  bool is_confirmed = true;         ///< Every other replica group has stored all of them.
+};
+
 /// Called from any thread, possibly with core mutexes held: methods must not block or call the
 /// core.
 class ServerObserver {

@@ -12,13 +12,17 @@
 #include "state/model/directory_cache_table.h"
 #include "state/model/directory_holdoff_table.h"
 #include "state/model/file_table.h"
-#include "state/model/linux_records.h"
+#include "state/model/kernel_client_records.h"
 #include "state/model/server_options.h"
 #include "state/model/statistics.h"
 
 namespace rangefs {
 
 struct ServerState;
+
+/// A returning client is fenced at the end of the grace period if it is in contact but has stopped
+/// reclaiming, and after this many periods in any case. A silent one has its whole lease.
+inline constexpr int kMaxGracePeriodCount = 2;
 
 /// Lets a store callback outlive the server. `server` is null once destruction has begun.
 struct ServerLifetime {
@@ -46,6 +50,8 @@ struct EventHandlers {
   void (*run_deferred_work)(EventContext& context);
   /// Handles the deadlines of `schedule_file_check`. The file's mutex is held.
   void (*check_file)(EventContext& context, FileState& file);
+  /// Returns whether an expired client may be revoked yet. Its mutex is held.
+  bool (*prepare_revocation)(ServerState& server, const Client& client);
 };
 
 /// Everything that one server instance knows.
@@ -97,7 +103,7 @@ struct ServerState {
   Authorizer authorizer;
   FileTable files;
   CoveredFiles covered_files;
-  LinuxRecords linux_records;
+  KernelClientRecords kernel_clients;
   /// Keeps a name bound to one file from its lookup to its removal or creation.
   std::mutex namespace_mutex;
   // Guarded by `namespace_mutex`.

@@ -4,8 +4,7 @@
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/record_leases.h"
 #include "state/delegation/delegations.h"
-#include "state/linux_compat/delayed_writes.h"
-#include "state/linux_compat/resent_writes.h"
+#include "state/linux_compat/kernel_client_guard.h"
 
 namespace rangefs {
 namespace {
@@ -48,8 +47,6 @@ Status DataMutation::wait_for_conflicts() {
   Holder* holder = state_.holder;
   RANGEFS_RETURN_IF_ERROR(wait_for_io_conflicts(compound_, request_, state_));
   RANGEFS_RETURN_IF_ERROR(wait_for_record_leases(compound_, file, range));
-  RANGEFS_RETURN_IF_ERROR(check_resent_write(file, holder, state_.open, range));
-  supersede_delayed_writes(compound_, file, range);
   if (range.first < request_.metadata.size && (holder == nullptr || holder->lock_states.empty())) {
     file.count_access(holder, LockKind::kExclusive);
   }
@@ -58,6 +55,7 @@ Status DataMutation::wait_for_conflicts() {
 
 MutationEffects DataMutation::plan_effects() {
   return {.written_file = &request_.file,
+          .written_range = request_.range,
           .may_resize = request_.range.last >= request_.metadata.size};
 }
 
@@ -75,10 +73,9 @@ nfs::WriteResult WriteMutation::get_result() const {
 }
 
 Status WriteMutation::wait_for_conflicts() {
-  RANGEFS_RETURN_IF_ERROR(check_write_retry(compound_, request_.file, request_.range, args_.data));
-  const Status status = DataMutation::wait_for_conflicts();
-  record_write_attempt(compound_, request_.file, request_.range, args_.data, status);
-  return status;
+  RANGEFS_RETURN_IF_ERROR(DataMutation::wait_for_conflicts());
+  return KernelClientGuard{compound_}.check_write(request_.file, state_.holder, state_.open,
+                                                  request_.range);
 }
 
 MutationEffects WriteMutation::plan_effects() {

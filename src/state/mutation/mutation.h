@@ -12,6 +12,7 @@ namespace rangefs {
 struct MutationEffects {
   /// The file whose data or size changes. Its mutex is held.
   FileState* written_file = nullptr;
+  LockRange written_range;
   bool may_resize = false;
   /// The reply does not wait until the change is durable.
   bool is_unstable = false;

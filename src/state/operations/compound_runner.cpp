@@ -3,6 +3,7 @@
 #include "state/access/access_events.h"
 #include "state/access/authorization.h"
 #include "state/arbitration/access_review.h"
+#include "state/linux_compat/kernel_client_guard.h"
 #include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
 #include "state/operations/operations.h"
@@ -44,11 +45,15 @@ Status decode_and_execute(Compound& compound, XdrReader& reader, bool needs_file
       uses_file && !compound.has_full_access ? authorize_operation(compound, args) : Status::kOk;
   const FileId directory_id =
       needs_file && compound.current.type == FileType::kDirectory ? compound.current.file_id : 0;
+  KernelClientGuard guard{compound};
+  if (status == Status::kOk) status = guard.check_operation(args);
   if (status == Status::kOk) status = execute_operation(compound, args);
+  if (is_reclaim(args)) status = guard.check_reclaim(Args::kOp, status);
   if (directory_id != 0) require_durable_entries(compound, directory_id);
   if (status != Status::kOk) record_if_refused(compound, Args::kOp, status, get_entry_name(args));
   if (status == Status::kOk && is_reclaim(args)) review_reclaimed_file(compound);
-  if (status != Status::kOk && status != kSuspended && is_reclaim(args)) {
+  if (status != Status::kOk && status != kSuspended && status != Status::kDelay &&
+      is_reclaim(args)) {
     compound.get_server().observer.record_refused_reclaim(
         {compound.get_client().name, compound.current.file_id, format_status(status)});
   }
@@ -139,13 +144,11 @@ Status execute_next_operation(Compound& compound) {
 
   if (compound.progress.parked_file_id != 0) leave_parked_file(compound);
   Status status = dispatch_operation(compound, op, reader);
-  // After NFS4ERR_EXPIRED, Linux opens the file again without a reclaim, and resends its writes. A
-  // retry fails at SEQUENCE instead. See state/linux_compat/lock_users.h.
-  if (status == Status::kExpired && compound.get_client().is_linux) status = Status::kDelay;
   if (status == kSuspended) {
     reply.truncate(result_offset);
     return status;
   }
+  status = KernelClientGuard{compound}.finish_operation(status);
   if (status == Status::kOk) status = check_reply_size(compound);
   if (status != Status::kOk) {
     if (compound.session) status = restrict_lock_status(compound.get_client(), op, status);

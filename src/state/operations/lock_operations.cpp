@@ -4,8 +4,7 @@
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/holders.h"
 #include "state/linux_compat/downgrade_records.h"
-#include "state/linux_compat/lock_users.h"
-#include "state/linux_compat/resent_writes.h"
+#include "state/linux_compat/kernel_client_guard.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/locking/lock_queue.h"
 #include "state/locking/lock_states.h"
@@ -123,14 +122,12 @@ void apply_lock(Compound& compound, FileState& file, const LockRequest& request,
     change_locks(compound.get_server(), file, compound.get_client(),
                  [&](LockTable& locks) { RANGEFS_CHECK(locks.acquire_lock(lock).has_value()); });
   };
-  record_lock_user(compound);
+  KernelClientGuard{compound}.record_lock_change(file, request.owner, request.lock, is_reclaim);
   if (is_reclaim) {
     std::ranges::for_each(apply_downgrade(compound, request.owner, request.lock), acquire_lock);
-    return;
+  } else {
+    acquire_lock(request.lock);
   }
-  record_lock_in_resend_window(compound.get_client());
-  record_downgrade(compound, file, request.owner, request.lock);
-  acquire_lock(request.lock);
 }
 
 /// An unlock inside a range adds a lock. It has the limit of a transfer, so that a client at the
@@ -164,9 +161,6 @@ Status release_range(Compound& compound, const nfs::Stateid& stateid, LockRange 
   RANGEFS_RETURN_IF_ERROR(check_unlock_limit(compound, *file, state.lock->owner_id, range));
   change_locks(server, *file, compound.get_client(),
                [&](LockTable& locks) { locks.release_lock(state.lock->owner_id, range); });
-  if (Client& client = compound.get_client(); client.is_linux) {
-    client.last_unlock_time = compound.context->now;
-  }
   if (has_reply) {
     state.lock->version.increment_seqid();
     reply_stateid(compound, state.lock->version);
@@ -212,6 +206,9 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
   const std::string_view owner = is_new_owner ? args.locker.owner.name : state.lock->owner_name;
   lock.owner = is_new_owner ? find_owner_id(*file, client, owner) : state.lock->owner_id;
   RANGEFS_RETURN_IF_ERROR(check_lock_limits(compound, *file, args, lock));
+  if (!args.is_reclaim && !is_delegated_use(*file, client, get_lock_use(lock))) {
+    RANGEFS_RETURN_IF_ERROR(KernelClientGuard{compound}.check_lock(*file, owner, lock.range));
+  }
   const LockRequest request{owner, lock};
   RANGEFS_RETURN_IF_ERROR(arbitrate_lock(compound, *file, args, request));
   if (is_refused_by_restore_mark(*file, client)) {
@@ -270,6 +267,7 @@ Status execute_operation(Compound& compound, const nfs::LockUArgs& args) {
     continue_when_durable(compound, make_wake_callback(compound));
     return kSuspended;
   }
+  RANGEFS_RETURN_IF_ERROR(KernelClientGuard{compound}.check_unlock(args.stateid, lock.range));
   return release_range(compound, args.stateid, lock.range, /*has_reply=*/true);
 }
 

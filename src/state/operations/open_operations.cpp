@@ -5,8 +5,7 @@
 #include "state/arbitration/record_leases.h"
 #include "state/delegation/delegations.h"
 #include "state/delegation/recalls.h"
-#include "state/linux_compat/lock_users.h"
-#include "state/linux_compat/resent_writes.h"
+#include "state/linux_compat/kernel_client_guard.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
 #include "state/mutation/data_mutations.h"
@@ -229,8 +228,7 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
   } else if (is_reclaim) {
     // The restart has lost the watches, and a mount may not have dropped its pages yet.
     holder->is_watching |= client.has_feature(nfs::kFeatureChangeReports);
-    if (client.is_linux && is_lock_user(compound.get_server(), client))
-      begin_resend_window(*holder, holder->opens.at(version.serial));
+    KernelClientGuard{compound}.record_reclaimed_open(*holder, holder->opens.at(version.serial));
     result.delegation =
         reclaim_delegation(compound, file, *holder, opened, args.claim.previous_delegation);
   }

@@ -93,7 +93,7 @@ bool must_await_expiry(Compound& compound, const std::string& owner,
   const auto is_protected = [&](const ClientName& name, std::optional<nfs::Verifier> expected) {
     return expected && *expected != verifier &&
            (get_peer_host(name.address) != get_peer_host(compound.connection->peer_address) ||
-            is_lock_user(server, owner, principal));
+            is_lock_user(server, owner, *expected));
   };
   if (const auto absent = server.absent_clients.find({owner, principal});
       absent != server.absent_clients.end() &&
@@ -174,6 +174,7 @@ void confirm_client(EventContext& context, const std::shared_ptr<Client>& client
   record.confirmed = std::move(record.unconfirmed);
   client->is_confirmed = true;
   context.server.statistics.add(&ServerStatistics::clients);
+  record_client_boot(context.server, *client);
   adopt_recovery(context.server, client);
 }
 
@@ -289,6 +290,7 @@ Status execute_operation(Compound& compound, const nfs::DestroyClientidArgs& arg
   if (!client) return Status::kStaleClientid;
   if (has_state(*client)) return Status::kClientidBusy;
   erase_call_records(compound.get_server(), *client);
+  record_unmount(compound, *client);
   revoke_client(*compound.context, client, RevocationReason::kClientRestarted);
   // If a crash kept the client's record, its closed files would wait for it through the whole grace
   // period.

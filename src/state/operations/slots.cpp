@@ -1,7 +1,7 @@
 // SEQUENCE and the reply cache (RFC 8881 section 2.10.6).
 
 #include "state/arbitration/access_review.h"
-#include "state/linux_compat/resent_writes.h"
+#include "state/linux_compat/kernel_client_guard.h"
 #include "state/operations/operations.h"
 #include "state/session/callbacks.h"
 #include "state/session/change_reports.h"
@@ -66,7 +66,10 @@ Status execute_operation(Compound& compound, const nfs::SequenceArgs& args) {
   std::shared_ptr<Session>& session = compound.connection->core_state.last_session;
   if (!session || session->id != args.session_id) {
     session = find_session(server, args.session_id, *compound.connection);
-    if (!session) return Status::kBadSession;
+    if (!session) {
+      KernelClientGuard{compound}.record_unknown_session();
+      return Status::kBadSession;
+    }
     adopt_connection_access(server, session->client, *compound.connection);
     const std::scoped_lock lock{session->client->mutex};
     session->client->request_connection = compound.connection;
@@ -117,10 +120,10 @@ Status execute_operation(Compound& compound, const nfs::SequenceArgs& args) {
     ++client.request_count_since_reclaim;
     client.has_renewed_since_reclaim |= compound.operation_count == 1;
   }
-  advance_resend_window(client, compound.operation_count);
   compound.session = session;
   compound.call = {args.sequence_id, args.slot_id};
   compound.cache_this = args.cache_this;
+  KernelClientGuard{compound}.record_request(args);
   return Status::kOk;
 }
 

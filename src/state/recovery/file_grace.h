@@ -11,9 +11,8 @@ inline void add_grace_reference(ServerState& server, FileState& file) {
 }
 
 inline void release_grace_reference(EventContext& context, FileState& file) {
-  if (--file.grace_count > 0) return;
-  context.server.statistics.add(&ServerStatistics::files_in_grace, -1);
-  wake_parked_compounds(context, file);
+  if (--file.grace_count == 0) context.server.statistics.add(&ServerStatistics::files_in_grace, -1);
+  if (file.grace_count == file.resend_grace_count) wake_parked_compounds(context, file);
 }
 
 }  // namespace rangefs

@@ -1,10 +1,12 @@
 #include "state/recovery/grace.h"
 
 #include "state/linux_compat/downgrade_records.h"
+#include "state/linux_compat/kernel_client_guard.h"
 #include "state/linux_compat/lock_users.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/recovery/file_grace.h"
 #include "state/recovery/last_paths.h"
+#include "state/recovery/resend_grace.h"
 #include "state/recovery/restore_marks.h"
 #include "state/recovery/wildcard_records.h"
 #include "state/session/client_record.h"
@@ -15,9 +17,6 @@
 namespace rangefs {
 namespace {
 
-/// A returning client is fenced at the end of the grace period if it is in contact but has stopped
-/// reclaiming, and after this many periods in any case. A silent one has its whole lease.
-constexpr int kMaxGracePeriodCount = 2;
 /// More than a client needs between two reclaims.
 constexpr uint64_t kMaxRequestCountWithoutReclaim = 8;
 
@@ -26,8 +25,18 @@ bool is_group_primary(const ServerState& server) {
 }
 
 void expire_absent_clients(EventContext& context) {
+  ServerState& server = context.server;
+  bool has_postponed_client = false;
   revoke_absent_clients(context, RevocationReason::kMissedGrace,
-                        [](const ClientName&, const Principal&) { return true; });
+                        [&](const ClientName& name, const Principal& principal) {
+                          const bool may_revoke =
+                              prepare_absent_revocation(server, name.owner, principal);
+                          has_postponed_client |= !may_revoke;
+                          return may_revoke;
+                        });
+  if (has_postponed_client) {
+    server.timers.add_timer(server.get_lease_time() + kMaxTickGap, expire_absent_clients);
+  }
 }
 
 bool has_stopped_reclaiming(const ServerState& server, Client& client) {
@@ -103,7 +112,6 @@ void load_file_records(ServerState& server) {
   load_stale_page_guards(server, is_recorded);
   load_last_paths(server);
   load_restore_marks(server);
-  load_lock_users(server);
   load_downgrades(server, is_recorded);
 }
 
@@ -179,7 +187,7 @@ void start_grace(ServerState& server) {
   if (stored_lease_seconds != 0) server.directory_caches.inherit_leases(server.last_tick_time);
   const bool is_restored = load_absent_clients(server);
   load_file_records(server);
-  if (is_restored) record_unknown_lock_users(server);
+  load_lock_users(server, is_restored);
   publish_grace_state(server);
   for (const FileId file_id : server.store.list_orphans()) {
     server.files.lock_file(file_id)->is_orphan = true;
@@ -267,10 +275,7 @@ Status authorize_open_reclaim(Compound& compound, FileState& file, uint32_t acce
     record_reclaim_progress(compound.get_server(), client);
     return Status::kOk;
   }
-  if (const Status status = authorize_reclaim(compound, is_delegated ? nfs::kShareBoth : access);
-      status != Status::kOk) {
-    return may_be_lock_user(compound.get_server(), client) ? Status::kIo : status;
-  }
+  RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, is_delegated ? nfs::kShareBoth : access));
   if (is_delegated || !client.is_write_through) rule_out_unrecorded_locks(*compound.context, file);
   return Status::kOk;
 }
@@ -284,6 +289,7 @@ Status complete_reclaim(Compound& compound) {
   ServerState& server = compound.get_server();
   Client& client = compound.get_client();
   std::unique_ptr<Recovery> recovery;
+  std::vector<FileId> resend_file_ids;
   // First, so that the owner never has two recovery records.
   revoke_predecessor(*compound.context, client);
   revoke_absent_predecessor(*compound.context, client);
@@ -293,6 +299,9 @@ Status complete_reclaim(Compound& compound) {
     const std::scoped_lock lock{client.mutex};
     if (client.is_revoked) return Status::kDeadSession;
     if (client.is_reclaim_complete.exchange(true)) return Status::kCompleteAlready;
+    if (KernelClientGuard{compound}.complete_reclaim()) {
+      resend_file_ids = list_file_ids(client.recovery->files);
+    }
     if (!server.options.has_server_wide_grace) {
       recovery = std::move(client.recovery);
     } else if (client.recovery) {
@@ -301,7 +310,9 @@ Status complete_reclaim(Compound& compound) {
       compound.require_durable(create_client_record(server, client));
     }
   }
-  start_lock_user_expiry(server, compound.session->client);
+  if (!resend_file_ids.empty()) {
+    extend_grace_for_resends(server, compound.session->client, std::move(resend_file_ids));
+  }
   if (recovery) release_recovery(*compound.context, *recovery, &client);
   if (server.is_in_server_wide_grace) release_completed_clients(*compound.context);
   return Status::kOk;

@@ -26,6 +26,11 @@ void mark_revoked(EventContext& context, const std::shared_ptr<Client>& client,
   context.revoked_clients.push_back({client, std::move(revocation)});
 }
 
+/// A restart must not end such a client's locks without that fence, so it keeps its record.
+bool needs_fence_in_peer_groups(const ServerState& server, const Client& client) {
+  return client.is_linux && client.may_hold_locks() && server.kernel_clients.has_peer_groups;
+}
+
 void check_lease(EventContext& context, const std::shared_ptr<Client>& client) {
   ServerState& server = context.server;
   const LeaseTime now = server.get_lease_time();
@@ -38,7 +43,8 @@ void check_lease(EventContext& context, const std::shared_ptr<Client>& client) {
     if (!client->files.empty() && !client->is_fenced && !client->recovery) {
       removal_time += std::max(server.options.retention_period, dormancy_delay);
       check_time += dormancy_delay;
-      if (now >= check_time && client->executing_count == 0) {
+      if (now >= check_time && client->executing_count == 0 &&
+          !needs_fence_in_peer_groups(server, *client)) {
         if (!std::exchange(client->is_dormant, true)) {
           server.store.erase_row<ClientRow>({client->record_id});
         }
@@ -88,7 +94,8 @@ bool revoke_if_expired(EventContext& context, const std::shared_ptr<Client>& cli
   if (!client->is_revoked && has_expired()) {
     const std::scoped_lock lock{client->mutex};
     // RFC 8881 section 8.3: a lease does not expire while a request that renewed it executes.
-    if (has_expired() && client->executing_count == 0 && !may_have_unread_renewal(*client)) {
+    if (has_expired() && client->executing_count == 0 && !may_have_unread_renewal(*client) &&
+        context.server.handlers.prepare_revocation(context.server, *client)) {
       mark_revoked(context, client, get_expiry_reason(*client));
     }
   }

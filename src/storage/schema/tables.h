@@ -92,6 +92,19 @@ struct KernelClientRow {
   std::string address;
 };
 
+/// Every server that stores this row also records its lock users. The key is 0.
+struct LockUsersRecordedRow {
+  static constexpr MetadataTable kTable{40};
+};
+
+/// Another replica group's fence of a kernel client. The key is a hash of the fields.
+struct ImportedFenceRow {
+  static constexpr MetadataTable kTable{41};
+
+  std::string group;
+  uint64_t fence_id = 0;
+};
+
 /// A range that a kernel client has changed from exclusive to shared. The key is a record ID.
 struct DowngradeRow {
   static constexpr MetadataTable kTable{24};
@@ -129,8 +142,9 @@ struct UndelegatedFileRow {
   static constexpr MetadataTable kTable{27};
 };
 
-using RecordRows = std::tuple<CallRecord, ClientRow, ClientFileRow, GraceRow, RestoreMarkRow,
-                              LastPathRow, StalePageRow, KernelClientRow, DowngradeRow, WildcardRow,
-                              CoveredFileRow, UndelegatedFileRow>;
+using RecordRows =
+    std::tuple<CallRecord, ClientRow, ClientFileRow, GraceRow, RestoreMarkRow, LastPathRow,
+               StalePageRow, KernelClientRow, LockUsersRecordedRow, ImportedFenceRow, DowngradeRow,
+               WildcardRow, CoveredFileRow, UndelegatedFileRow>;
 
 }  // namespace rangefs

@@ -4,7 +4,7 @@
 A raw client sends what Linux 6.12 does for O_DIRECT: it unlocks at the kill, and then retries the
 WRITE that got NFS4ERR_DELAY. With --same-host the next holder is on that client too.
 With --third-holder, that client takes the guard again and writes the same range before the retry.
-With --control the retry precedes the unlock.
+The retry is withheld until the unlock has succeeded. With --control it precedes the unlock.
 """
 
 import signal
@@ -20,7 +20,7 @@ SUPERSEDED_OFFSET, UNCHANGED_OFFSET, EARLIER_OFFSET = 0, 100, 200
 
 
 def check_retried_write() -> tuple[bool, str, str]:
-    with Server("--log-size-mib", "32", "--park-timeout-ms", "200") as server:
+    with Server("--log-size-mib", "32", "--park-timeout-ms", "200", lease_seconds=6) as server:
         kernel = server.connect_client(owner=b"Linux NFSv4.1 desktop")
         guard = kernel.open_file(b"guard", create=True)
         guard.acquire_lock(RECORD)
@@ -40,7 +40,12 @@ def check_retried_write() -> tuple[bool, str, str]:
             holder_ledger.write_data(EARLIER_OFFSET, b"before the unlock")
             if IS_CONTROL:
                 expect_status(ledger.call(build_old_write(SUPERSEDED_OFFSET)), "WRITE")
-            guard.release_lock(RECORD)
+            # Two retries arrive after the first attempt of the unlock, and must succeed.
+            unlock = guard.call(wire.build_locku(guard.lock_stateid, RECORD), ())
+            for offset in (UNCHANGED_OFFSET, EARLIER_OFFSET):
+                expect_status(ledger.call(build_old_write(offset)), f"WRITE at {offset}")
+            if unlock.status != wire.Status.OK:
+                guard.release_lock(RECORD)
             holder_guard = holder.open_file(b"guard")
             expect_status(holder_guard.request_lock(RECORD, owner=b"next"), "LOCK")
             holder_ledger.write_data(SUPERSEDED_OFFSET, b"new data")
@@ -54,9 +59,7 @@ def check_retried_write() -> tuple[bool, str, str]:
             if not IS_CONTROL:
                 ledger.call(build_old_write(SUPERSEDED_OFFSET))
             data = holder_ledger.read_data(SUPERSEDED_OFFSET, 8)
-            # The other retries succeed, and so does a new write of the same bytes.
-            for offset in (UNCHANGED_OFFSET, EARLIER_OFFSET, SUPERSEDED_OFFSET):
-                expect_status(ledger.call(build_old_write(offset)), f"WRITE at {offset}")
+            expect_status(ledger.call(build_old_write(SUPERSEDED_OFFSET)), "a new, identical WRITE")
         return data == b"new data", "b'new data'", str(data)
 
 

@@ -3,10 +3,12 @@
 
 A raw client sends what Linux does. It reclaims a read-only open, so it has no write to resend.
 Another client then rewrites the file. With --control no program on that host has used a lock.
-With --writable the reclaimed open has write access, and the new write uses it.
+With --writable the reclaimed open has write access, and the new write uses it. With --repeat a
+failed write is repeated each second, for 20 s.
 """
 
 import sys
+import time
 
 import wire_format as wire
 from harness import IS_CONTROL, Server, run_scenario
@@ -37,7 +39,11 @@ def check_new_write() -> tuple[bool, str, str]:
         other.close()
         file = kernel.open_file(b"report")
         assert file.read_data(0, 2) == b"v2"
-        status = file.call(wire.build_write(file.stateid, 0, b"v3")).status
+        for _ in range(20 if "--repeat" in sys.argv else 1):
+            status = file.call(wire.build_write(file.stateid, 0, b"v3")).status
+            if status == wire.Status.OK:
+                break
+            time.sleep(1)
         data = file.read_data(0, 2)
         return data == b"v3", "b'v3'", f"{data}; WRITE: {wire.format_status(status)}"
 

@@ -1,0 +1,154 @@
+#include "state/linux_compat/kernel_client_guard.h"
+
+#include "state/linux_compat/downgrade_records.h"
+#include "state/linux_compat/lock_users.h"
+#include "state/linux_compat/lost_requests.h"
+#include "state/linux_compat/pending_changes.h"
+#include "state/linux_compat/request_keys.h"
+#include "state/linux_compat/resend_window.h"
+
+namespace rangefs {
+
+void KernelClientGuard::record_request(const nfs::SequenceArgs& sequence) {
+  if (!is_kernel_client()) return;
+  advance_resend_window(compound_.get_server(), compound_.get_client(), sequence);
+}
+
+void KernelClientGuard::record_unknown_session() { record_lost_request(compound_); }
+
+Status KernelClientGuard::check_operation(const nfs::WriteArgs& args) {
+  if (!is_kernel_client()) return Status::kOk;
+  return begin_change(make_request_key(compound_.current.file_id, args), true);
+}
+
+Status KernelClientGuard::check_operation(const nfs::RenameArgs& args) {
+  if (!is_kernel_client()) return Status::kOk;
+  return begin_change(make_request_key(compound_.current.file_id, args), true);
+}
+
+Status KernelClientGuard::check_operation(const nfs::OpenArgs& args) {
+  // Otherwise a program would learn of the fence only from its write-back.
+  const bool is_new_writer = (args.share_access & nfs::kShareWrite) != 0 &&
+                             args.claim.type != nfs::ClaimType::kPrevious &&
+                             !args.claim.has_delegation_stateid();
+  return is_kernel_client() && is_new_writer &&
+                 is_fenced_for_changes(compound_.get_server(), compound_.get_client())
+             ? Status::kIo
+             : Status::kOk;
+}
+
+Status KernelClientGuard::begin_change(uint64_t key, bool survives_its_program) {
+  if (compound_.progress.pending_change) return Status::kOk;
+  Client& client = compound_.get_client();
+  const std::scoped_lock lock{client.mutex};
+  RANGEFS_ASSIGN_OR_RETURN(entry_key, begin_attempt(compound_.get_server(), client, key));
+  compound_.progress.pending_change = {entry_key, survives_its_program};
+  return Status::kOk;
+}
+
+Status KernelClientGuard::finish_operation(Status status) {
+  if (!is_kernel_client()) return status;
+  // After NFS4ERR_EXPIRED, Linux opens the file again without a reclaim, and resends its writes. A
+  // retry fails at SEQUENCE instead.
+  if (status == Status::kExpired) status = Status::kDelay;
+  if (const auto change = std::exchange(compound_.progress.pending_change, std::nullopt)) {
+    const bool causes_retry = status == Status::kDelay || status == Status::kGrace;
+    const std::scoped_lock lock{compound_.get_client().mutex};
+    end_attempt(compound_.get_server(), compound_.session->client, change->key,
+                causes_retry && change->survives_its_program);
+  }
+  return status;
+}
+
+Status KernelClientGuard::check_change() {
+  if (!is_kernel_client()) return Status::kOk;
+  if (is_fenced_for_changes(compound_.get_server(), compound_.get_client())) return Status::kIo;
+  // Linux abandons this request if its program is killed, so only the slot has to identify it.
+  return begin_change(hash_bytes(view_bytes(compound_.session->id), compound_.call.slot_id), false);
+}
+
+Status KernelClientGuard::check_write(const FileState& file, Holder* holder, const OpenState* open,
+                                      LockRange range) {
+  return is_kernel_client() && holder != nullptr && is_superseded_write(file, *holder, open, range)
+             ? Status::kIo
+             : Status::kOk;
+}
+
+void KernelClientGuard::record_write(FileState& file, LockRange range) {
+  supersede_range(file, file.find_holder(compound_.get_client()), range);
+}
+
+Status KernelClientGuard::check_lock(const FileState& file, std::string_view owner,
+                                     LockRange range) {
+  if (!is_kernel_client()) return Status::kOk;
+  Client& client = compound_.get_client();
+  const std::scoped_lock lock{client.mutex};
+  return admit_lock(compound_.get_server(), client, make_request_key(file.id, owner, range))
+             ? Status::kOk
+             : Status::kGrace;
+}
+
+Status KernelClientGuard::check_unlock(const nfs::Stateid& stateid, LockRange range) {
+  if (!is_kernel_client()) return Status::kOk;
+  ServerState& server = compound_.get_server();
+  Client& client = compound_.get_client();
+  const uint64_t key =
+      make_request_key(compound_.current.file_id, view_bytes(stateid.other), range);
+  if (const std::scoped_lock lock{client.mutex}; admit_unlock(server, client, key)) {
+    return Status::kOk;
+  }
+  if (!try_park(compound_)) return Status::kDelay;
+  server.timers.add_timer(server.get_lease_time() + kTickInterval,
+                          [parked = compound_.shared_from_this()](EventContext& context) {
+                            wake_compound(context, parked);
+                          });
+  return kSuspended;
+}
+
+void KernelClientGuard::record_lock_change(FileState& file, std::string_view owner,
+                                           const HeldLock& lock, bool is_reclaim) {
+  if (!is_kernel_client()) return;
+  record_lock_user(compound_);
+  if (!is_reclaim) record_downgrade(compound_, file, owner, lock);
+}
+
+void KernelClientGuard::record_reclaimed_open(Holder& holder, OpenState& open) {
+  // After RECLAIM_COMPLETE no reclaim is granted, so the window never opens twice.
+  if (may_be_lock_user(compound_.get_server(), compound_.get_client())) {
+    open_resend_window(holder, open);
+  }
+}
+
+Status KernelClientGuard::check_reclaim(nfs::Op op, Status status) {
+  ServerState& server = compound_.get_server();
+  const Client& client = compound_.get_client();
+  const bool is_refusal = status == Status::kNoGrace || status == Status::kReclaimBad ||
+                          status == Status::kReclaimConflict;
+  if (!is_kernel_client() || !is_refusal) return status;
+  if (op != nfs::Op::kLock && !may_be_lock_user(server, client)) return status;
+  // Linux sends no other request until it has the answer.
+  if (!fence_lock_user(server, client)) return Status::kDelay;
+  // After any of the three refusals it would open the file again, and resend its writes.
+  return op == nfs::Op::kOpen ? Status::kIo : status;
+}
+
+bool KernelClientGuard::complete_reclaim() {
+  if (!is_kernel_client()) return false;
+  ServerState& server = compound_.get_server();
+  const std::shared_ptr<Client>& client = compound_.session->client;
+  client->kernel.resend_window.start_time = server.get_lease_time();
+  start_lock_user_expiry(server, client);
+  if (!client->recovery || !may_be_lock_user(server, *client)) return false;
+  adopt_lost_requests(server, client);
+  return true;
+}
+
+bool are_resends_settled(const ServerState& server, Client& client) {
+  const std::scoped_lock lock{client.mutex};
+  // The margin admits the changes that had no slot on the previous session.
+  const LeaseTime start_time = client.kernel.resend_window.start_time + kRetryMargin;
+  return client.is_revoked ||
+         (server.get_lease_time() >= start_time && settle_changes(server, client, start_time));
+}
+
+}  // namespace rangefs

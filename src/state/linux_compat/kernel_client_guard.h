@@ -1,0 +1,75 @@
+#pragma once
+
+#include "state/model/compound.h"
+#include "state/model/file_state.h"
+
+namespace rangefs {
+
+/// Keeps a Linux client's changes from landing after the lock that guarded them has passed on. The
+/// operations report their steps here, and hold none of the rules themselves:
+///
+/// | How the lock ends             | Rule                                     | See               |
+/// |-------------------------------|------------------------------------------|-------------------|
+/// | LOCKU                         | It waits for the earlier changes.        | pending_changes.h |
+/// | A restart, and no reclaim     | New locks wait for the resent changes.   | lost_requests.h   |
+/// | The same, for an unseen write | It fails if another client came first.   | resend_window.h   |
+/// | Revocation, a refused reclaim | All changes fail, in all replica groups. | fences.h          |
+///
+/// A view of one compound, so constructing it costs nothing. Only `record_write` has an effect for
+/// other implementations. A method that takes a FileState requires its mutex, and none may be
+/// called under the client's mutex unless it says so.
+class KernelClientGuard {
+ public:
+  explicit KernelClientGuard(Compound& compound) : compound_(compound) {}
+
+  /// For each new request. Requires the client's mutex.
+  void record_request(const nfs::SequenceArgs& sequence);
+  /// For a SEQUENCE that fails with NFS4ERR_BADSESSION.
+  void record_unknown_session();
+
+  /// Call before each attempt of an operation.
+  Status check_operation(const auto& /*args*/) { return Status::kOk; }
+  Status check_operation(const nfs::WriteArgs& args);
+  Status check_operation(const nfs::RenameArgs& args);
+  Status check_operation(const nfs::OpenArgs& args);
+  /// Call with the `status` that ends the operation. Returns the status for the reply.
+  Status finish_operation(Status status);
+
+  /// Call before each attempt of a mutation.
+  Status check_change();
+  /// Call before a WRITE of `range`, once it has no conflict. `holder` is null for an anonymous
+  /// stateid, and `open` also for a delegation's.
+  Status check_write(const FileState& file, Holder* holder, const OpenState* open, LockRange range);
+  /// Call for any client's change of the data in `range`, a truncation included.
+  void record_write(FileState& file, LockRange range);
+
+  /// Call before a LOCK that is neither a reclaim nor under a delegation.
+  Status check_lock(const FileState& file, std::string_view owner, LockRange range);
+  /// Call before a LOCKU. Returns kSuspended or kDelay while the lock must stay.
+  Status check_unlock(const nfs::Stateid& stateid, LockRange range);
+  /// Call before the granted `lock` of `owner` enters the file's table.
+  void record_lock_change(FileState& file, std::string_view owner, const HeldLock& lock,
+                          bool is_reclaim);
+
+  /// For a granted reclaim of `open`.
+  void record_reclaimed_open(Holder& holder, OpenState& open);
+  /// Call with the `status` of each attempt of a reclaim. Returns the status for the reply.
+  Status check_reclaim(nfs::Op op, Status status);
+  /// Call at RECLAIM_COMPLETE, under the client's mutex. Returns whether the files in the client's
+  /// Recovery must stay in grace until `are_resends_settled`.
+  [[nodiscard]] bool complete_reclaim();
+
+ private:
+  [[nodiscard]] bool is_kernel_client() const {
+    return compound_.session && compound_.get_client().is_linux;
+  }
+  /// Makes the current operation a pending change, unless it is one already.
+  Status begin_change(uint64_t key, bool survives_its_program);
+
+  Compound& compound_;
+};
+
+/// Whether the changes that `client` resent after its RECLAIM_COMPLETE have ended.
+[[nodiscard]] bool are_resends_settled(const ServerState& server, Client& client);
+
+}  // namespace rangefs

@@ -1,0 +1,94 @@
+#include "state/linux_compat/pending_changes.h"
+
+namespace rangefs {
+namespace {
+
+/// For each client. Further changes share one entry, which awaits no retry past kRetryMargin.
+constexpr size_t kMaxPendingChangeCount = 4096;
+constexpr uint64_t kOverflowKey = 0;
+/// For each client. A further LOCKU also waits for the changes that begin after its first attempt.
+constexpr size_t kMaxPostponedUnlockCount = 4096;
+/// Linux waits up to 15 s before it retries a RENAME.
+constexpr Duration kMaxRetryDelay = std::chrono::seconds{20};
+
+bool is_pending(const PendingChange& change, LeaseTime now) {
+  return change.executing_count > 0 || change.awaited_retry_count > 0 ||
+         now < change.retry_reply_time + kRetryMargin;
+}
+
+void erase_if_finished(const ServerState& server, KernelClientState& state, uint64_t key) {
+  const auto entry = state.pending_changes.find(key);
+  if (entry == state.pending_changes.end() || entry->second.refused_retry_count > 0 ||
+      is_pending(entry->second, server.get_lease_time())) {
+    return;
+  }
+  state.pending_changes.erase(entry);
+  if (state.pending_changes.empty()) state.unlock_start_times.clear();
+}
+
+/// Returns the entry for `key`, or the shared one if the table is full.
+auto& add_change(KernelClientState& state, uint64_t key, LeaseTime now) {
+  auto& changes = state.pending_changes;
+  if (changes.size() >= kMaxPendingChangeCount && !changes.contains(key)) key = kOverflowKey;
+  auto& entry = *changes.try_emplace(key).first;
+  if (!is_pending(entry.second, now)) entry.second.start_time = now;
+  return entry;
+}
+
+}  // namespace
+
+NfsResult<uint64_t> begin_attempt(const ServerState& server, Client& client, uint64_t key) {
+  auto& [entry_key, change] = add_change(client.kernel, key, server.get_lease_time());
+  if (change.refused_retry_count > 0) {
+    --change.refused_retry_count;
+    erase_if_finished(server, client.kernel, entry_key);
+    return Failure{Status::kIo};
+  }
+  if (change.awaited_retry_count > 0) --change.awaited_retry_count;
+  ++change.executing_count;
+  return entry_key;
+}
+
+void end_attempt(ServerState& server, const std::shared_ptr<Client>& client, uint64_t key,
+                 bool is_retried) {
+  if (is_retried) await_retry(server, client, key);
+  --client->kernel.pending_changes.at(key).executing_count;
+  erase_if_finished(server, client->kernel, key);
+}
+
+void await_retry(ServerState& server, const std::shared_ptr<Client>& client, uint64_t key) {
+  const LeaseTime now = server.get_lease_time();
+  auto& [entry_key, change] = add_change(client->kernel, key, now);
+  if (entry_key != kOverflowKey) ++change.awaited_retry_count;
+  change.retry_reply_time = now;
+  server.timers.add_timer(now + kRetryMargin, client,
+                          [erased_key = entry_key](EventContext& context, const auto& alive) {
+                            const std::scoped_lock lock{alive->mutex};
+                            erase_if_finished(context.server, alive->kernel, erased_key);
+                          });
+}
+
+bool settle_changes(const ServerState& server, Client& client, LeaseTime start_time) {
+  const LeaseTime now = server.get_lease_time();
+  const Duration timeout = std::min<Duration>(server.options.lease, kMaxRetryDelay);
+  bool is_settled = true;
+  for (auto& [key, change] : client.kernel.pending_changes) {
+    if (change.start_time > start_time) continue;
+    if (now >= std::max(change.retry_reply_time, start_time) + timeout) {
+      change.refused_retry_count += std::exchange(change.awaited_retry_count, 0);
+    }
+    is_settled &= !is_pending(change, now);
+  }
+  return is_settled;
+}
+
+bool admit_unlock(const ServerState& server, Client& client, uint64_t key) {
+  auto& start_times = client.kernel.unlock_start_times;
+  const auto entry = start_times.extract(key);
+  const LeaseTime start_time = entry ? entry.mapped() : server.get_lease_time();
+  if (settle_changes(server, client, start_time)) return true;
+  if (start_times.size() < kMaxPostponedUnlockCount) start_times.emplace(key, start_time);
+  return false;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,39 @@
+#pragma once
+
+// Linux releases a killed program's locks without waiting for its changes to other files. It also
+// keeps retrying that program's WRITEs and RENAMEs, and no request names its program or its guard.
+//
+// A change is *pending* while it executes, and from a reply that makes Linux retry it until that
+// retry. None of the client's locks passes on while an earlier change is pending. A retry that is
+// overdue stops being pending, and fails if it arrives after all.
+//
+// Every function requires `client.mutex`.
+
+#include "state/model/compound.h"
+
+namespace rangefs {
+
+/// Linux retries an asynchronous request after 100 ms. A change stays pending this long after a
+/// reply that causes a retry, because an identical request may have been taken for that retry.
+inline constexpr Duration kRetryMargin = std::chrono::milliseconds{300};
+
+/// Starts an attempt of the change with `key`, and returns the key for `end_attempt`. Fails if the
+/// attempt is an overdue retry.
+NfsResult<uint64_t> begin_attempt(const ServerState& server, Client& client, uint64_t key);
+
+/// `is_retried` is whether Linux will send the request again, even if its program is killed.
+void end_attempt(ServerState& server, const std::shared_ptr<Client>& client, uint64_t key,
+                 bool is_retried);
+
+/// Counts a request that failed on the client's previous session.
+void await_retry(ServerState& server, const std::shared_ptr<Client>& client, uint64_t key);
+
+/// Returns whether no change that began by `start_time` is pending. The caller has waited since
+/// then, and relies on a true result: it makes those changes' overdue retries fail.
+[[nodiscard]] bool settle_changes(const ServerState& server, Client& client, LeaseTime start_time);
+
+/// Returns whether the LOCKU with `key` may proceed. It waits only for the changes that began
+/// before its first attempt.
+[[nodiscard]] bool admit_unlock(const ServerState& server, Client& client, uint64_t key);
+
+}  // namespace rangefs

@@ -1,0 +1,121 @@
+#include "state/linux_compat/resend_window.h"
+
+#include "state/linux_compat/pending_changes.h"
+
+namespace rangefs {
+namespace {
+
+using Phase = ResendWindow::Phase;
+
+/// Several times the slots of a session.
+constexpr uint32_t kMaxRequestCount = 4096;
+/// Linux passes a free slot to its oldest waiting request, so its queue is empty if a request uses
+/// the only busy slot. The first such requests can still be its state manager's, which bypass the
+/// queue.
+constexpr uint32_t kMinIdleRequestCount = 3;
+/// Lets the requests that sleep outside that queue enter it.
+constexpr Duration kMinDuration = std::chrono::seconds{2};
+/// Past this, the LOCKs that have been postponed are forgotten.
+constexpr size_t kMaxPostponedLockCount = 4096;
+/// Past this, a superseded range extends to the whole file.
+constexpr size_t kMaxRangeCount = 4096;
+// The owners in `Holder::superseded_ranges`: all writes of other clients, and those of them that
+// were under an exclusive lock on their bytes.
+constexpr OwnerId kAllWrites{0};
+constexpr OwnerId kLockedWrites{1};
+
+Phase get_phase(const Holder& holder) { return holder.client->kernel.resend_window.phase; }
+
+/// Returns null, and frees the table, once the holder's window has closed.
+LockTable* find_superseded_ranges(Holder& holder) {
+  if (holder.superseded_ranges && get_phase(holder) == Phase::kClosed) {
+    holder.superseded_ranges.reset();
+  }
+  return holder.superseded_ranges.get();
+}
+
+void add_write(LockTable& superseded, const FileState& file, const Holder* writer,
+               LockRange range) {
+  const auto add_range = [&](OwnerId owner, LockRange added) {
+    if (superseded.get_lock_count() >= kMaxRangeCount) added = {};
+    static_cast<void>(superseded.acquire_lock({owner, added, LockKind::kShared}));
+  };
+  for (const HeldLock& lock : file.locks.list_overlapping_locks(range)) {
+    if (lock.kind == LockKind::kExclusive && file.lock_owners.at(lock.owner).holder == writer) {
+      add_range(kLockedWrites, range.clip_to(lock.range));
+    }
+  }
+  add_range(kAllWrites, range);
+}
+
+/// Call once the client's queue has been empty. Returns whether the changes in it have ended.
+bool settle_queued_changes(const ServerState& server, Client& client) {
+  ResendWindow& window = client.kernel.resend_window;
+  window.drain_time = std::min(window.drain_time, server.get_lease_time());
+  window.postponed_lock_keys.clear();
+  return settle_changes(server, client, window.drain_time);
+}
+
+}  // namespace
+
+void open_resend_window(Holder& holder, OpenState& open) {
+  if ((open.access & nfs::kShareWrite) == 0) return;
+  open.may_resend_writes = true;
+  holder.client->kernel.resend_window.phase = Phase::kBeforeFirstLock;
+  if (!holder.superseded_ranges) holder.superseded_ranges = std::make_unique<LockTable>();
+}
+
+void advance_resend_window(const ServerState& server, Client& client,
+                           const nfs::SequenceArgs& sequence) {
+  ResendWindow& window = client.kernel.resend_window;
+  if (window.phase == Phase::kClosed || window.start_time == kNever) return;
+  ++window.request_count;
+  if (sequence.highest_slot_id == 0) ++window.idle_request_count;
+  const bool is_drained =
+      window.request_count > kMaxRequestCount || window.idle_request_count >= kMinIdleRequestCount;
+  if (is_drained && server.get_lease_time() >= window.start_time + kMinDuration &&
+      settle_queued_changes(server, client)) {
+    window.phase = Phase::kClosed;
+  }
+}
+
+bool admit_lock(const ServerState& server, Client& client, uint64_t key) {
+  ResendWindow& window = client.kernel.resend_window;
+  if (window.phase != Phase::kBeforeFirstLock) return true;
+  // The retry of a LOCK enters the queue behind every request from before the recovery.
+  if (window.drain_time == kNever && !window.postponed_lock_keys.contains(key)) {
+    if (window.postponed_lock_keys.size() >= kMaxPostponedLockCount) {
+      window.postponed_lock_keys.clear();
+    }
+    window.postponed_lock_keys.insert(key);
+    return false;
+  }
+  if (!settle_queued_changes(server, client)) return false;
+  window.phase = Phase::kAfterFirstLock;
+  return true;
+}
+
+bool is_superseded_write(const FileState& file, Holder& holder, const OpenState* open,
+                         LockRange range) {
+  const LockTable* superseded = find_superseded_ranges(holder);
+  if (superseded == nullptr || (open != nullptr && !open->may_resend_writes)) return false;
+  const std::vector<HeldLock> locks = file.locks.list_overlapping_locks(range);
+  const bool has_own_lock = std::ranges::any_of(locks, [&](const HeldLock& lock) {
+    return file.lock_owners.at(lock.owner).holder == &holder;
+  });
+  if (has_own_lock) return false;
+  if (get_phase(holder) == Phase::kBeforeFirstLock) {
+    return !locks.empty() || superseded->find_first_lock(kAllWrites, range);
+  }
+  return std::ranges::count(locks, LockKind::kExclusive, &HeldLock::kind) > 0 ||
+         superseded->find_first_lock(kLockedWrites, range);
+}
+
+void supersede_range(FileState& file, const Holder* writer, LockRange range) {
+  for (const auto& [client_serial, other] : file.holders) {
+    LockTable* superseded = other.get() == writer ? nullptr : find_superseded_ranges(*other);
+    if (superseded != nullptr) add_write(*superseded, file, writer, range);
+  }
+}
+
+}  // namespace rangefs

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <set>
+
+#include "state/model/timer_queue.h"
+
+namespace rangefs {
+
+/// The requests of one Linux client that make the same change. See
+/// state/linux_compat/pending_changes.h.
+struct PendingChange {
+  LeaseTime start_time{};                         ///< Of the first attempt.
+  LeaseTime retry_reply_time = LeaseTime::min();  ///< Of the latest reply that causes a retry.
+  uint32_t executing_count = 0;
+  uint32_t awaited_retry_count = 0;
+  uint32_t refused_retry_count = 0;  ///< Retries that were overdue, and so must fail.
+};
+
+/// An executing operation that counts in a PendingChange.
+struct ChangeAttempt {
+  uint64_t key = 0;
+  bool survives_its_program = false;  ///< Linux retries it even after its program is killed.
+};
+
+/// See state/linux_compat/resend_window.h.
+struct ResendWindow {
+  enum class Phase : uint8_t { kClosed, kBeforeFirstLock, kAfterFirstLock };
+
+  std::atomic<Phase> phase = Phase::kClosed;  ///< May be read without the client's mutex.
+  LeaseTime start_time = kNever;              ///< Of RECLAIM_COMPLETE.
+  /// When it became certain that every request from before the recovery had arrived.
+  LeaseTime drain_time = kNever;
+  uint32_t request_count = 0;
+  uint32_t idle_request_count = 0;
+  std::set<uint64_t> postponed_lock_keys;
+};
+
+/// What the KernelClientGuard knows of one client ID. Guarded by the client's mutex.
+struct KernelClientState {
+  std::map<uint64_t, PendingChange> pending_changes;  ///< By a hash of the request.
+  std::map<uint64_t, LeaseTime> unlock_start_times;   ///< Of postponed LOCKUs, by a hash of each.
+  ResendWindow resend_window;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,64 @@
+#!/usr/bin/env python3
+"""A kernel client that has lost its lock in one group still changes files in another.
+
+A raw client sends what Linux does. It is cut off only from the group with its lock, so it never
+learns of the loss. With --control its write precedes the partition.
+"""
+
+import json
+import pathlib
+import sys
+
+from cluster_harness import IS_CONTROL, run_scenario, wait_until
+
+sys.path.insert(0, str(pathlib.Path(__file__).parent.parent / "wire"))
+import nfs_client  # noqa: E402
+import wire_format as wire  # noqa: E402
+
+LEASE_SECONDS = 5
+
+
+def connect_kernel_client(member):
+    nfs_client.LOOPBACK = member.host
+    client = nfs_client.Client(2049, LEASE_SECONDS)
+    client.request_timeout = 40
+    client.credentials = wire.Credentials(1000, 1000)
+    client._owner, client._verifier = b"Linux NFSv4.1 desktop", b"boottime"
+    client.establish_session()
+    client.complete_reclaim()
+    return client
+
+
+def create_file(client, volume, name):
+    root, *request = client.build_open_request(name, create_mode=0o666)
+    reply = client.call([root, wire.build_lookup(volume), *request], nfs_client.RETRY_LATER)
+    return client.adopt_open(nfs_client.expect_status(reply, "OPEN"))
+
+
+def check_change(cluster):
+    cluster.add_volume("/east", "east")
+    cluster.add_volume("/west", "west")
+    east, west = (cluster.groups[name].wait_for_primary() for name in ("east", "west"))
+    east_client, west_client = connect_kernel_client(east), connect_kernel_client(west)
+    create_file(east_client, b"east", b"guard").acquire_lock(wire.ByteRange(0, 1))
+    ledger = create_file(west_client, b"west", b"ledger")
+    write = wire.build_write(ledger.stateid, 0, b"old")
+    if IS_CONTROL:
+        ledger.call(write)
+    east_client.disconnect()
+
+    client = cluster.connect_client(delegations=False)
+    with client.open("/east/guard", "r+").lock(timeout=60):
+        client.open("/west/ledger", "r+").write(0, b"new")
+        if not IS_CONTROL:
+            ledger.call(write)
+        actual = client.open("/west/ledger").read(0, 3)
+    if actual == b"new" and not IS_CONTROL:
+        fence_id = json.loads(east.run_admin("--json", "fences").stdout)["fences"][0]["fence_id"]
+        assert '"east"' in west.run_admin("unfence", fence_id).stderr
+        east.run_admin("unfence", fence_id).check_returncode()
+        wait_until(lambda: ledger.call(write).status == wire.Status.OK)
+    return actual == b"new", b"new", actual
+
+
+run_scenario(check_change, ["main", "east", "west"], [f"--lease-seconds={LEASE_SECONDS}"])

@@ -1,0 +1,427 @@
+// A Linux client's changes never land after the lock that guarded them has passed on.
+
+#include "state/protocol_fixture.h"
+#include "storage/schema/tables.h"
+
+namespace rangefs::nfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kOwner = "Linux NFSv4.2 desktop";
+
+class KernelClientGuardTest : public ProtocolTest {
+ protected:
+  KernelClientGuardTest() {
+    options.delegates_to_all_clients = false;
+    restart_server();
+    kernel_ = &add_client(kOwner);
+    guard_ = kernel_->open_file("guard");
+    ledger_ = kernel_->open_file("ledger");
+    lock_stateid_ =
+        kernel_->get_reply(kernel_->send_lock(guard_, 0)).get_result<Stateid>(Op::kLock);
+  }
+
+  static uint32_t send_write(TestClient& client, const OpenFile& file,
+                             std::string_view data = "old") {
+    return client.send_request(PutFhArgs{file.filehandle},
+                               WriteArgs{file.stateid, 0, Stability::kFileSync, data});
+  }
+  Status write_ledger(std::string_view data = "old") {
+    return kernel_->get_reply(send_write(*kernel_, ledger_, data)).status;
+  }
+  static uint32_t send_rename(TestClient& client) {
+    return client.send_request(PutRootFhArgs{}, SaveFhArgs{}, RenameArgs{"ledger", "renamed"});
+  }
+  static Status create_directory(TestClient& client, std::string_view name) {
+    return client
+        .call_server(PutRootFhArgs{}, CreateArgs{.type = FileKind::kDirectory, .name = name})
+        .status;
+  }
+  uint32_t send_unlock() {
+    return kernel_->send_request(PutFhArgs{guard_.filehandle},
+                                 LockUArgs{.stateid = lock_stateid_, .length = kRecordSize});
+  }
+  /// Returns the status at the park timeout, or before it.
+  Status wait_for_status(TestClient& client, uint32_t xid) {
+    while (!client.has_reply(xid)) advance_time(10ms);
+    return client.get_reply(xid).status;
+  }
+  void reclaim_opens() {
+    kernel_->establish_session();
+    guard_ = kernel_->get_opened_file(kernel_->send_reclaim(guard_));
+    ledger_ = kernel_->get_opened_file(kernel_->send_reclaim(ledger_));
+  }
+
+  TestClient* kernel_ = nullptr;
+  OpenFile guard_;
+  OpenFile ledger_;
+  Stateid lock_stateid_;
+};
+
+/// The kernel client has its lock, and its changes of the ledger wait for an absent client.
+class PendingChangeTest : public KernelClientGuardTest {
+ protected:
+  PendingChangeTest() {
+    absent_.open_file("ledger");
+    restart_server();
+    reclaim_opens();
+    lock_stateid_ = kernel_->get_reply(kernel_->send_lock(guard_, 0, LockType::kWrite, true))
+                        .get_result<Stateid>(Op::kLock);
+    kernel_->complete_reclaims();
+    advance_time(4s, {kernel_});  // Closes the resend window.
+  }
+
+  void end_grace() {
+    absent_.establish_session();
+    absent_.complete_reclaims();
+  }
+
+  TestClient& absent_ = add_client("absent");
+};
+
+TEST_F(PendingChangeTest, UnlockWaitsForAParkedWrite) {
+  const uint32_t write = send_write(*kernel_, ledger_);
+  const uint32_t unlock = send_unlock();
+  advance_time(500ms);
+  EXPECT_FALSE(kernel_->has_reply(unlock));
+  end_grace();
+  EXPECT_EQ(kernel_->get_reply(write).status, Status::kOk);
+  EXPECT_EQ(wait_for_status(*kernel_, unlock), Status::kOk);
+}
+
+TEST_F(PendingChangeTest, UnlockWaitsForAParkedRemoval) {
+  kernel_->send_request(PutRootFhArgs{}, RemoveArgs{"ledger"});
+  advance_time(500ms);
+  const uint32_t unlock = send_unlock();
+  advance_time(400ms);
+  EXPECT_FALSE(kernel_->has_reply(unlock));
+  // Linux does not retry it for a killed program.
+  EXPECT_EQ(wait_for_status(*kernel_, unlock), Status::kOk);
+}
+
+TEST_F(PendingChangeTest, UnlockWaitsForEachRetryOfIdenticalWrites) {
+  for (const uint32_t xid : {send_write(*kernel_, ledger_), send_write(*kernel_, ledger_)}) {
+    ASSERT_EQ(wait_for_status(*kernel_, xid), Status::kGrace);
+  }
+  end_grace();
+  for (int retry_count = 0; retry_count < 2; ++retry_count) {
+    EXPECT_EQ(wait_for_status(*kernel_, send_unlock()), Status::kDelay);
+    EXPECT_EQ(write_ledger(), Status::kOk);
+  }
+  EXPECT_EQ(kernel_->get_reply(send_unlock()).status, Status::kOk);
+}
+
+TEST_F(PendingChangeTest, UnlockWaitsForARetryThatAnIdenticalWriteWasTakenFor) {
+  ASSERT_EQ(wait_for_status(*kernel_, send_write(*kernel_, ledger_)), Status::kGrace);
+  end_grace();
+  ASSERT_EQ(write_ledger(), Status::kOk);
+  const uint32_t unlock = send_unlock();
+  advance_time(200ms);
+  EXPECT_FALSE(kernel_->has_reply(unlock));
+  EXPECT_EQ(wait_for_status(*kernel_, unlock), Status::kOk);
+}
+
+TEST_F(PendingChangeTest, UnlockWaitsForTheRetryOfARename) {
+  ASSERT_EQ(wait_for_status(*kernel_, send_rename(*kernel_)), Status::kGrace);
+  end_grace();
+  EXPECT_EQ(wait_for_status(*kernel_, send_unlock()), Status::kDelay);
+  EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kOk);
+  EXPECT_EQ(kernel_->get_reply(send_unlock()).status, Status::kOk);
+}
+
+TEST_F(PendingChangeTest, UnlockDoesNotWaitForALaterWrite) {
+  ASSERT_EQ(wait_for_status(*kernel_, send_write(*kernel_, ledger_)), Status::kGrace);
+  ASSERT_EQ(wait_for_status(*kernel_, send_unlock()), Status::kDelay);
+  ASSERT_EQ(wait_for_status(*kernel_, send_write(*kernel_, ledger_, "later")), Status::kGrace);
+  end_grace();
+  ASSERT_EQ(write_ledger(), Status::kOk);
+  EXPECT_EQ(kernel_->get_reply(send_unlock()).status, Status::kOk);
+  EXPECT_EQ(write_ledger("later"), Status::kOk);
+}
+
+TEST_F(PendingChangeTest, OverdueRetryFailsOnceTheLockHasPassedOn) {
+  ASSERT_EQ(wait_for_status(*kernel_, send_write(*kernel_, ledger_)), Status::kGrace);
+  end_grace();
+  advance_time(2 * kLease, {kernel_});
+  const TimePoint start_time = now;
+  while (wait_for_status(*kernel_, send_unlock()) == Status::kDelay) {
+    ASSERT_LT(now, start_time + 2 * kLease);
+  }
+  EXPECT_GE(now, start_time + kLease);
+  advance_time(10 * kLease, {kernel_});
+  EXPECT_EQ(write_ledger("other"), Status::kOk);
+  EXPECT_EQ(write_ledger(), Status::kIo);
+  EXPECT_EQ(write_ledger(), Status::kOk);
+}
+
+/// The lock's program was killed during a restart, so Linux reclaims only the opens.
+class ResendTest : public KernelClientGuardTest {
+ protected:
+  ResendTest() {
+    restart_server();
+    kernel_->replace_connection();
+    clerk_ = &add_client("clerk");
+  }
+
+  void recover_state() {
+    reclaim_opens();
+    kernel_->complete_reclaims();
+  }
+  Status lock_guard() {
+    return wait_for_status(*clerk_, clerk_->send_lock(clerk_->open_file("guard"), 0));
+  }
+  void overwrite_ledger() {
+    const uint32_t xid = send_write(*clerk_, clerk_->open_file("ledger"), "new");
+    ASSERT_EQ(clerk_->get_reply(xid).status, Status::kOk);
+  }
+
+  TestClient* clerk_ = nullptr;
+};
+
+TEST_F(ResendTest, NewLocksWaitForAWriteFromThePreviousSession) {
+  ASSERT_EQ(write_ledger(), Status::kBadSession);
+  ASSERT_EQ(kernel_->get_reply(kernel_->retransmit_request()).status, Status::kBadSession);
+  recover_state();
+  EXPECT_EQ(lock_guard(), Status::kGrace);
+  EXPECT_EQ(write_ledger(), Status::kOk);
+  EXPECT_EQ(lock_guard(), Status::kOk);
+  EXPECT_EQ(server->get_statistics().files_in_grace, 0);
+}
+
+TEST_F(ResendTest, NewLocksWaitForARenameFromThePreviousSession) {
+  const std::string root = std::string{
+      clerk_->call_server(PutRootFhArgs{}, GetFhArgs{}).get_result<std::string>(Op::kGetFh)};
+  const auto rename_ledger = [&] {
+    return kernel_
+        ->call_server(PutFhArgs{root}, SaveFhArgs{}, PutFhArgs{root},
+                      RenameArgs{"ledger", "renamed"})
+        .status;
+  };
+  ASSERT_EQ(rename_ledger(), Status::kBadSession);
+  recover_state();
+  EXPECT_EQ(lock_guard(), Status::kGrace);
+  EXPECT_EQ(rename_ledger(), Status::kOk);
+  EXPECT_EQ(lock_guard(), Status::kOk);
+}
+
+TEST_F(ResendTest, OverdueWriteFromThePreviousSessionFails) {
+  ASSERT_EQ(write_ledger(), Status::kBadSession);
+  recover_state();
+  advance_time(kLease + 1s, {kernel_, clerk_});
+  EXPECT_EQ(lock_guard(), Status::kOk);
+  EXPECT_EQ(write_ledger(), Status::kIo);
+}
+
+TEST_F(ResendTest, NewLocksWaitBrieflyForAWriteThatHadNoSlot) {
+  recover_state();
+  const uint32_t lock = clerk_->send_lock(clerk_->open_file("guard"), 0);
+  advance_time(200ms);
+  EXPECT_FALSE(clerk_->has_reply(lock));
+  EXPECT_EQ(write_ledger(), Status::kOk);
+  EXPECT_EQ(wait_for_status(*clerk_, lock), Status::kOk);
+}
+
+TEST_F(ResendTest, UnseenWriteFailsAfterATruncatingOpen) {
+  recover_state();
+  advance_time(3s);
+  ASSERT_EQ(clerk_->get_reply(clerk_->send_truncating_open("ledger")).status, Status::kOk);
+  EXPECT_EQ(write_ledger(), Status::kIo);
+}
+
+TEST_F(ResendTest, LockThatWasQueuedAheadOfAnUnseenWriteDoesNotAdmitIt) {
+  recover_state();
+  advance_time(1s);
+  overwrite_ledger();
+  EXPECT_EQ(kernel_->lock_record(guard_, 0), Status::kGrace);
+  EXPECT_EQ(write_ledger(), Status::kIo);
+  EXPECT_EQ(kernel_->lock_record(guard_, 0), Status::kOk);
+  EXPECT_EQ(write_ledger("guarded"), Status::kOk);
+}
+
+TEST_F(ResendTest, WindowClosesOnceTheQueueHasBeenEmpty) {
+  recover_state();
+  advance_time(3s);
+  overwrite_ledger();
+  for (uint32_t sequence_id = 1; sequence_id <= 10; ++sequence_id) {
+    const uint32_t xid = kernel_->send_without_sequence(
+        SequenceArgs{kernel_->session_id, sequence_id, /*slot_id=*/1, /*highest_slot_id=*/1});
+    ASSERT_EQ(kernel_->get_reply(xid).status, Status::kOk);
+  }
+  EXPECT_EQ(write_ledger(), Status::kIo);
+  kernel_->call_server();
+  EXPECT_EQ(write_ledger(), Status::kOk);
+}
+
+class FenceTest : public KernelClientGuardTest {
+ protected:
+  /// Another client asks for the lock after the kernel client has been silent for a lease.
+  Status take_lock() {
+    advance_time(kLease + 1s);
+    TestClient& clerk = add_client("clerk " + std::to_string(++clerk_count_));
+    return clerk.lock_record(clerk.open_file("guard"), 0);
+  }
+  void lose_lock() {
+    ASSERT_EQ(take_lock(), Status::kOk);
+    kernel_->establish_session();
+    ASSERT_EQ(reclaim_guard(), Status::kIo);
+    kernel_->complete_reclaims();
+  }
+  Status reclaim_guard() { return kernel_->get_reply(kernel_->send_reclaim(guard_)).status; }
+  Status reconnect_and_change() {
+    kernel_->establish_session();
+    kernel_->complete_reclaims();
+    return create_directory(*kernel_, "directory");
+  }
+  void confirm_fences() { server->confirm_fences(std::array{server->get_own_fences().version}); }
+
+  int clerk_count_ = 0;
+};
+
+TEST_F(FenceTest, EveryChangeFailsButReadsContinue) {
+  lose_lock();
+  const WriteArgs write{kAnonymousStateid, 0, Stability::kFileSync, "old"};
+  EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kIo);
+  EXPECT_EQ(kernel_->call_server(PutRootFhArgs{}, RemoveArgs{"ledger"}).status, Status::kIo);
+  EXPECT_EQ(kernel_->call_server(PutFhArgs{ledger_.filehandle}, write).status, Status::kIo);
+  EXPECT_EQ(create_directory(*kernel_, "directory"), Status::kIo);
+  EXPECT_EQ(kernel_->get_reply(kernel_->send_open("ledger")).status, Status::kIo);
+  EXPECT_EQ(kernel_->get_reply(kernel_->send_open("new", kShareRead)).status, Status::kIo);
+  EXPECT_EQ(kernel_->get_reply(kernel_->send_open("ledger", kShareRead)).status, Status::kOk);
+}
+
+TEST_F(FenceTest, OutlastsRestartsTimeAndANewCertificate) {
+  lose_lock();
+  advance_time(4 * kLease, {kernel_});
+  restart_server();
+  kernel_->peer_identity = "CN=renewed";
+  EXPECT_EQ(reconnect_and_change(), Status::kIo);
+}
+
+TEST_F(FenceTest, NewCertificateDoesNotHideAMissedGracePeriod) {
+  restart_server();
+  advance_time(kLease + 1s);
+  kernel_->peer_identity = "CN=renewed";
+  kernel_->establish_session();
+  EXPECT_EQ(reclaim_guard(), Status::kIo);
+}
+
+TEST_F(FenceTest, RefusedReclaimOfALockFences) {
+  TestClient& clerk = add_client("clerk");
+  const OpenFile other = clerk.open_file("guard");
+  restart_server();
+  clerk.establish_session();
+  ASSERT_EQ(clerk.lock_record(clerk.get_opened_file(clerk.send_reclaim(other)), 0, LockType::kWrite,
+                              true),
+            Status::kOk);
+  reclaim_opens();
+  EXPECT_EQ(kernel_->lock_record(guard_, 0, LockType::kWrite, true), Status::kReclaimConflict);
+  kernel_->complete_reclaims();
+  EXPECT_EQ(write_ledger(), Status::kIo);
+}
+
+TEST_F(FenceTest, EndsAtAnUnmount) {
+  lose_lock();
+  for (const uint32_t xid :
+       {kernel_->send_without_sequence(DestroySessionArgs{kernel_->session_id}),
+        kernel_->send_without_sequence(DestroyClientidArgs{kernel_->client_id})}) {
+    ASSERT_EQ(kernel_->get_reply(xid).status, Status::kOk);
+  }
+  restart_server();
+  EXPECT_EQ(reconnect_and_change(), Status::kOk);
+}
+
+TEST_F(FenceTest, EndsAtARebootButNotWhenLinuxPurgesItsState) {
+  lose_lock();
+  const Verifier boot_verifier = kernel_->verifier;
+  kernel_->verifier.fill(0xff);
+  advance_time(kLease + 1s);
+  kernel_->establish_session();
+  kernel_->verifier = boot_verifier;
+  EXPECT_EQ(reconnect_and_change(), Status::kIo);
+
+  advance_time(kLease + 1s);
+  ++kernel_->verifier[0];
+  EXPECT_EQ(reconnect_and_change(), Status::kOk);
+  EXPECT_TRUE(server->list_fences().empty());
+}
+
+TEST_F(FenceTest, EndsWhenAnAdministratorClearsIt) {
+  lose_lock();
+  const std::vector<FenceReport> fences = server->list_fences();
+  ASSERT_EQ(fences.size(), 1);
+  EXPECT_EQ(fences[0].client.client_id, kernel_->client_id);
+  EXPECT_FALSE(server->clear_fence(fences[0].fence_id + 1));
+  EXPECT_TRUE(server->clear_fence(fences[0].fence_id));
+  EXPECT_EQ(create_directory(*kernel_, "directory"), Status::kOk);
+}
+
+TEST_F(FenceTest, ExpiryWithoutALockDoesNotFence) {
+  ASSERT_EQ(kernel_->get_reply(send_unlock()).status, Status::kOk);
+  ASSERT_EQ(take_lock(), Status::kOk);
+  EXPECT_EQ(write_ledger(), Status::kOk);
+}
+
+TEST_F(FenceTest, EveryClientMayBeALockUserAfterAnUpgrade) {
+  for (const auto& [key, row] : store->list_rows<KernelClientRow>()) {
+    store->erase_row<KernelClientRow>(key);
+  }
+  store->erase_row<LockUsersRecordedRow>({});
+  add_client("clerk").open_file("durable");
+  restart_server();
+  advance_time(kLease + 1s);
+  add_client("other").open_file("durable");
+  restart_server();
+  kernel_->establish_session();
+  EXPECT_EQ(reclaim_guard(), Status::kIo);
+}
+
+TEST_F(FenceTest, ExpiredLockPassesOnOnlyAfterEveryGroupHasTheFence) {
+  server->set_has_peer_groups(true);
+  const uint64_t previous_version = server->get_own_fences().version;
+  EXPECT_EQ(take_lock(), Status::kDenied);
+  server->confirm_fences(std::array{server->get_own_fences().version, previous_version});
+  EXPECT_EQ(take_lock(), Status::kDenied);
+  confirm_fences();
+  EXPECT_EQ(take_lock(), Status::kOk);
+}
+
+TEST_F(FenceTest, GracePeriodEndsOnlyAfterEveryGroupHasTheFence) {
+  server->set_has_peer_groups(true);
+  advance_time(12 * kLease);  // Without peer groups, a restart would no longer wait for it.
+  const uint64_t previous_version = server->get_own_fences().version;
+  restart_server();
+  server->set_has_peer_groups(true);
+  advance_time(kLease + 1s);
+  server->confirm_fences(std::array{previous_version + 1});
+  advance_time(1s);
+  EXPECT_EQ(server->get_statistics().files_in_grace, 2);
+  confirm_fences();
+  advance_time(1s);
+  EXPECT_EQ(server->get_statistics().files_in_grace, 0);
+}
+
+TEST_F(FenceTest, RevokedClientRecoversOnlyAfterEveryGroupHasTheFence) {
+  server->set_has_peer_groups(true);
+  ASSERT_TRUE(server->revoke_client(kernel_->client_id));
+  kernel_->establish_session();
+  EXPECT_EQ(reclaim_guard(), Status::kDelay);
+  confirm_fences();
+  EXPECT_EQ(reclaim_guard(), Status::kIo);
+}
+
+TEST_F(FenceTest, ImportedFenceLastsUntilItsGroupWithdrawsIt) {
+  lose_lock();
+  const std::vector<uint64_t> fence_ids = server->get_own_fences().fence_ids;
+  ASSERT_TRUE(server->clear_fence(fence_ids.at(0)));
+  server->import_fences("east", fence_ids);
+  add_client("other").open_file("durable");
+  restart_server();
+  server->import_fences("west", {});
+  EXPECT_EQ(reconnect_and_change(), Status::kIo);
+  server->import_fences("east", {});
+  EXPECT_EQ(create_directory(*kernel_, "directory"), Status::kOk);
+}
+
+}  // namespace
+}  // namespace rangefs::nfs
