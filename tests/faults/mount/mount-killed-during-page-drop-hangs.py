@@ -12,7 +12,7 @@ from reply_proxy import ReplyProxy
 
 
 def kill_during_unlock():
-    with Deployment() as deployment:
+    with Deployment(shared_mappings=True) as deployment:
         proxy = ReplyProxy(deployment.port)
         mount = deployment.start_mount("first", proxy.port, "nodelegations")
         write_file(mount / "ledger", b"APPROVED")
