@@ -9,7 +9,7 @@ install(PROGRAMS $<TARGET_FILE:rangefs> $<TARGET_FILE:rangefs-load> $<TARGET_FIL
         TYPE BIN)
 install(PROGRAMS mount.rangefs TYPE SBIN)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/rangefs TYPE INCLUDE)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/workloads prometheus
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/workloads prometheus samba
         DESTINATION ${CMAKE_INSTALL_DATADIR}/rangefs)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs ${PROJECT_SOURCE_DIR}/examples examples TYPE DOC)
 file(GLOB top_documents CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/*.md)
