@@ -37,6 +37,9 @@ function(rangefs_add_library name)
   target_link_libraries(rangefs_${name} PUBLIC ${ARGN})
 endfunction()
 
+# The prefix of each test's command. A directory of tests that need a real disk appends --disk.
+set(RANGEFS_ISOLATE ${PROJECT_SOURCE_DIR}/tests/isolate)
+
 # rangefs_add_test(NAME [DEPENDENCY...]): GoogleTest program NAME_test from the *.cpp files of the
 # current directory. Its tests have the CTest label NAME.
 function(rangefs_add_test name)
@@ -44,6 +47,7 @@ function(rangefs_add_test name)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
+  set_property(TARGET ${name}_test PROPERTY CROSSCOMPILING_EMULATOR ${RANGEFS_ISOLATE})
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
                        PROPERTIES LABELS ${name} TIMEOUT 600)
 endfunction()

@@ -147,6 +147,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [The checks of 0.4.0, and what its fixes cost (10.2, 10.4)](measurements/checks-of-release-0-4-0.md)
 - [The close at the real rate, on separate machines](measurements/close-across-machines.md)
 - [The close after the correctness fixes](measurements/close-after-correctness-fixes.md)
+- [Every run of the close in 0.3.0, and why targets were missed](measurements/close-in-0-3-0.md)
 - [The close of 0.3.0 against earlier versions](measurements/close-measurements.md)
 - [The failover bounds are not shown at full load (7.14): not fixed](measurements/failover-bounds-at-full-load.md)
 - [The three failures at full size](measurements/failures-at-full-size.md)
@@ -202,6 +203,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [An import linked unrelated files](bugs/backup/import-links-reused-inode.md)
 - [`import --overwrite` replaced a locked file](bugs/backup/import-overwrites-locked-file.md)
 - [An import split a hard link silently](bugs/backup/import-splits-changed-link.md)
+- [An import gave access that the source denied (13.1, 13.2, 13.3)](bugs/backup/import-widened-access.md)
 - [Increments and replicas continued an unverified history (6.7)](bugs/backup/increment-on-absent-or-rolled-back-chain.md)
 - [An increment succeeded on a base that cannot restore](bugs/backup/increment-on-unusable-base.md)
 - [Readers saw an interrupted restore (6.8)](bugs/backup/interrupted-restore-was-readable.md)
@@ -369,6 +371,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A restarted mount had no fence](bugs/mount/restarted-mount-had-no-fence.md)
 - [`revoke --pid` left ways to write](bugs/mount/revoked-process-dependents.md)
 - [A reader saw a revoked process's stores](bugs/mount/revoked-stores-in-a-shared-page.md)
+- [Samba's oplocks gave one lock to two holders (14.9)](bugs/mount/samba-oplocks.md)
 - [A sharer with a second descriptor passed the fence](bugs/mount/sharer-with-a-second-descriptor-passed-the-fence.md)
 - [SIGINT left an unused mount in place](bugs/mount/sigint-left-an-unused-mount.md)
 - [Squashed root passed a private directory through the mount's cache](bugs/mount/squashed-root-used-cached-names.md)

@@ -7,7 +7,8 @@ foreach(run single:1 single:2 group:3)
   string(REPLACE ":" ";" topology_and_seed ${run})
   list(POP_FRONT topology_and_seed topology seed)
   add_test(NAME differential.${topology}_${seed}
-           COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run_differential.py ${topology}
+           COMMAND ${RANGEFS_ISOLATE}
+                   /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run_differential.py ${topology}
                    --seed ${seed} --step-count 1800 --build-directory ${PROJECT_BINARY_DIR} ${options})
   set_tests_properties(differential.${topology}_${seed}
                        PROPERTIES LABELS differential TIMEOUT 600 SKIP_RETURN_CODE 77)

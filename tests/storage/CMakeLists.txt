@@ -1,5 +1,6 @@
 add_subdirectory(benchmark)
 add_subdirectory(support)
+list(APPEND RANGEFS_ISOLATE --disk)
 rangefs_add_test(storage rangefs_memory_disk rangefs_test_support)
 add_subdirectory(server)
 target_compile_definitions(storage_test PRIVATE FIXTURE_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/fixtures")
