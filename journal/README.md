@@ -38,6 +38,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A failed call has no later effect](design/client/failed-calls.md)
 - [C API and Python package](design/client/language-bindings.md)
 - [36,000 clients that start within 3 s](design/client/mass-start.md)
+- [One path for the library's mutations](design/client/mutation-tokens.md)
 - [Scans, and jobs that visit many small files](design/client/scan-windows.md)
 - [One barrier between a lock and the writes that it guards](design/client/write-barrier.md)
 
@@ -61,7 +62,10 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [Waking the mount's callers](design/mount/mount-wakeups.md)
 - [Names that another client changes meanwhile](design/mount/name-races.md)
 - [Opening a file with its lookup](design/mount/open-with-lookup.md)
+- [Mappings after a revocation](design/mount/revoked-mappings.md)
+- [Shared mappings on request, and SQLite's WAL index in the mount's memory](design/mount/shared-mappings-on-request.md)
 - [One slow file and the rest of the mount](design/mount/slow-files.md)
+- [A lost lock fences the whole mount](design/mount/whole-mount-fence.md)
 
 ## design/replication
 
@@ -97,6 +101,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [Who gets a delegation](design/state/delegation-eligibility.md)
 - [Directory leases](design/state/directory-leases.md)
 - [The handoff in the callback's reply](design/state/handoff-in-the-reply.md)
+- [One guard for the Linux kernel client](design/state/kernel-client-guard.md)
 - [What the Linux client does with a write delegation](design/state/kernel-client.md)
 - [The messages after a handoff](design/state/later-visits.md)
 - [Fair blocking locks over a polling protocol](design/state/lock-fairness.md)
@@ -155,16 +160,19 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 
 ## bugs/access
 
+- [Accounts in the rules were resolved once, by the parser (13.4, 13.5)](bugs/access/accounts-were-resolved-once.md)
 - [Four gaps in the checks of certificates](bugs/access/certificate-check-gaps.md)
 - [A client evicted a kernel client by its owner string](bugs/access/eviction-by-owner-string.md)
 - [A forbidden primary group became group 65534](bugs/access/forbidden-group-became-nogroup.md)
 - [Without TLS, a client still displaced a kernel client that held locks (9.5)](bugs/access/lock-holder-displaced-without-tls.md)
+- [Without `tcp_diag` the server refused every local TCP client (13.7)](bugs/access/missing-tcp-diag.md)
 - [A client with a new certificate subject got a permanent error during grace](bugs/access/new-certificate-was-refused-during-grace.md)
 - [One host used all client IDs, or all memory for their reply caches](bugs/access/one-host-used-all-client-ids.md)
 - [A rule with paths cost links times depth for each request (9.3)](bugs/access/path-rules-cost-links-times-depth.md)
 - [A reconnection never ended after `setuid`](bugs/access/reconnection-after-setuid.md)
 - [A relative `unix:` path started at the working directory (9.15)](bugs/access/relative-unix-socket-path.md)
 - [Revoking an authority outside `tls_ca` had no effect (9.8)](bugs/access/revoked-unlisted-authority.md)
+- [Shared rules could fail to reach the group without an error (12.6, 9.7)](bugs/access/shared-rules-failed-silently.md)
 - [An outage of the user database kept local users from reconnecting (9.12)](bugs/access/user-database-outage-blocked-reconnection.md)
 
 ## bugs/admin
@@ -242,6 +250,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A C++ program of 0.3.0 loaded the changed library and crashed (11.10)](bugs/client/cpp-symbol-version.md)
 - [No deadlock report beside a timer thread (4.13)](bugs/client/deadlock-beside-a-timer-thread.md)
 - [A deadlock was reported although a timer would unlock](bugs/client/deadlock-with-library-timer.md)
+- [The library's default modes ignored the umask (13.6)](bugs/client/default-modes-ignored-the-umask.md)
 - [A DNS outage outlasted connect_timeout, and lost locks (11.3, 11.8)](bugs/client/dns-outage.md)
 - [Changes that landed after their lock was lost](bugs/client/fence-pending-changes.md)
 - [Local grants after a revocation (2.18): no fix exists](bugs/client/grants-without-a-valid-clock.md)
@@ -255,9 +264,11 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [Ctrl-C did not end `File.lock`](bugs/client/python-interrupt-behind-unlock.md)
 - [Queued lock calls exceed what a handoff may transfer (9.11)](bugs/client/queued-locks-exceed-the-transfer-limit.md)
 - [A reconnection aborted a process at its thread limit](bugs/client/reconnection-at-thread-limit.md)
+- [After a restore, a file that was open for writing could not be read for a lease (12.13)](bugs/client/reopen-for-writing-blocked-reads.md)
 - [`shut_down` waited for a lease, or for ever](bugs/client/shutdown-without-progress.md)
 - [Each stalled connection was replaced later than the previous one](bugs/client/silence-timeout-growth.md)
 - [A host name's second address was never tried (11.1)](bugs/client/silent-first-address.md)
+- [A timeout did not say whether the call had an effect (1.12)](bugs/client/timeout-unknown-outcome-is-reported.md)
 - [A call that timed out can have had an effect (1.12): no fix exists](bugs/client/timeout-with-unknown-outcome.md)
 - [Two changes that the barrier did not track](bugs/client/untracked-changes.md)
 - [`write_and_unlock_async` released the owner's next lock](bugs/client/write-and-unlock-order.md)
@@ -331,6 +342,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A close from another PID namespace skipped the write-back](bugs/mount/mount-close-from-another-pid-namespace.md)
 - [Differences between a mount and a local disk (4.14)](bugs/mount/mount-differences-from-a-local-disk.md)
 - [The kernel kept an old size and mode beside a local writer](bugs/mount/mount-discarded-attributes.md)
+- [`mount.rangefs` refused generic options](bugs/mount/mount-generic-options.md)
 - [A mount that was killed with its watchdog never exited](bugs/mount/mount-killed-during-size-refresh.md)
 - [A late reply restored an old size](bugs/mount/mount-late-reply-restores-size.md)
 - [A lock waited behind a growing backlog of size updates](bugs/mount/mount-lock-behind-a-backlog-of-updates.md)
@@ -353,7 +365,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [SQLite in WAL mode died of SIGBUS after a revocation](bugs/mount/mount-sqlite-sigbus-after-revocation.md)
 - [Copies ended at a stale size](bugs/mount/mount-stale-size-without-a-lock.md)
 - [An unlock skipped the stores of unrelated processes](bugs/mount/mount-stores-of-unrelated-processes.md)
-- [`syncfs` commits nothing](bugs/mount/mount-syncfs.md)
+- [`syncfs` committed nothing](bugs/mount/mount-syncfs.md)
 - [A hard link hid a WAL database](bugs/mount/mount-wal-hard-link.md)
 - [SQLite trusted the WAL index of a dead mount](bugs/mount/mount-wal-index-of-dead-mount.md)
 - [A write-back undid a truncating open](bugs/mount/mount-write-back-after-truncating-open.md)
@@ -441,6 +453,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A killed `rm` got a silent holder revoked](bugs/state/killed-removal-revokes-holder.md)
 - [Leases ran out while the server read no renewals (2.6)](bugs/state/lease-expiry-on-busy-server.md)
 - [A lock request was never sent](bugs/state/lock-held-back-for-a-delegation.md)
+- [LOCK and LOCKT returned statuses that the standard does not allow (14.8)](bugs/state/lock-statuses-outside-the-standard.md)
 - [A kernel client with parked writes survived its revocation (9.20)](bugs/state/parked-kernel-writes-survived-revocation.md)
 - [One file's waiters delayed other files (2.13)](bugs/state/parked-requests-delay-other-files.md)
 - [A parked write was applied after `admin revoke` had returned (11.5)](bugs/state/parked-write-after-revocation.md)
