@@ -110,6 +110,11 @@ struct Mutation {
 IoResult<> visit_mutations(std::string_view bytes,
                            absl::FunctionRef<IoResult<>(const Operation&, LogPosition)> visitor);
 
+/// Fails as `visit_operations` would for one of the verified `mutations`.
+inline IoResult<> check_operations(std::string_view mutations) {
+  return visit_mutations(mutations, [](const Operation&, LogPosition) { return IoResult<>{}; });
+}
+
 /// Encodes operations. Reusable. Not thread-safe.
 class OperationWriter {
  public:

@@ -275,5 +275,21 @@ TEST_F(IncrementalBackupTest, ABaseFromAnotherHistoryAtAnEqualPositionGivesAFull
   EXPECT_THAT(back_up("tuesday", "monday"), HasSubstr("it is not an earlier state"));
 }
 
+TEST_F(IncrementalBackupTest, ABackupWithAnUnknownTableIsRefused) {
+  const auto encode_frame = [](FrameKind kind, const std::string& payload, uint64_t seed) {
+    const std::string prefix = encode_value(
+        FramePrefix{kind, static_cast<uint32_t>(payload.size()), 0, compute_checksum(payload)});
+    return prefix + encode_value(compute_checksum(prefix, seed)) + payload;
+  };
+  write_text_file(
+      get_path("later"),
+      std::string{kBackupSignature} +
+          encode_frame(FrameKind::kHeader, encode_xdr(BackupHeader{}, BackupLineage{}), 0) +
+          encode_frame(FrameKind::kRows, encode_value(BackupRow{{MetadataTable{999}, 1}}), 1));
+  EXPECT_THAT(run_rangefs(1, {"restore", get_path("later"), "--data-dir", data_}),
+              HasSubstr("table=999"));
+  EXPECT_THAT(run_rangefs(1, {"check", "--backup", get_path("later")}), HasSubstr("table=999"));
+}
+
 }  // namespace
 }  // namespace rangefs

@@ -43,7 +43,8 @@ bool needs_legacy_files(const AppliedState& state) {
 IoResult<> replay_frames(AppliedState& state, LogPosition max_position,
                          absl::FunctionRef<void(const Frame&)> on_frame) {
   const LogAnchor anchor = state.header.anchor;
-  return LogFile{state.disk, anchor}.replay_frames(anchor, [&](const Frame& frame) {
+  return LogFile{state.disk, anchor}.replay_frames(anchor, [&](const Frame& frame) -> IoResult<> {
+    RANGEFS_RETURN_IF_ERROR(check_operations(frame.get_payload()));
     on_frame(frame);
     state.apply_mutations(frame.get_payload(), max_position);
     return state.publish_changes();

@@ -246,12 +246,10 @@ IoResult<> check_directory_is_empty(const fs::path& path) {
 /// The result is invalid if a read-only directory lacks the file.
 IoResult<UniqueFd> open_mark_file(const fs::path& path, bool is_read_only) {
   std::error_code error;
-  if (fs::exists(path, error))
-    return open_path(path, (is_read_only ? O_RDONLY : O_RDWR) | O_NOFOLLOW);
-  if (error) return make_system_error(error.value(), "read", path.native());
-  if (is_read_only) return UniqueFd{};
+  const bool is_new = !fs::exists(path, error) && !error;
+  if (is_read_only) return is_new ? UniqueFd{} : open_path(path, O_RDONLY | O_NOFOLLOW);
   auto file = open_path(path, O_RDWR | O_CREAT | O_NOFOLLOW);
-  if (file) RANGEFS_RETURN_IF_ERROR(sync_path(path.parent_path()));
+  if (file && is_new) RANGEFS_RETURN_IF_ERROR(sync_path(path.parent_path()));
   return file;
 }
 

@@ -88,6 +88,9 @@ IoResult<> StorePipeline::start() {
     RANGEFS_RETURN_IF_ERROR(applied_.counters.full_record_bytes == 0
                                 ? applied_.write_checkpoint()
                                 : applied_.disk.raise_format_version());
+    // A standby acknowledges the replayed frames. This also allocates the mark before the disk
+    // fills.
+    RANGEFS_RETURN_IF_ERROR(log_.get_file().write_mark_copy(log_.get_progress().synced_offset));
   }
   checkpointer_.emplace(applied_, log_, space_, options_.has_threads);
   space_.refresh_space(/*is_between_batches=*/true);

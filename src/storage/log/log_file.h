@@ -92,7 +92,7 @@ class LogFile {
   IoResult<Frame> reload_frames(std::span<const Frame> frames) const;
   /// Durably records, apart from the log, that the frames up to `log_offset` are durable.
   IoResult<> write_mark(uint64_t log_offset) const;
-  /// The same in a second file. Ignores a failure.
+  /// The same in a second file.
   IoResult<> write_mark_copy(uint64_t log_offset) const;
   /// Visits the intact frames that follow the checkpoint, and returns the offset after them.
   IoResult<uint64_t> visit_frames(const LogAnchor& anchor,

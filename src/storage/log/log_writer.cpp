@@ -82,15 +82,13 @@ IoResult<> LogWriter::replay_log(const LogAnchor& anchor) {
     return {};
   });
   if (!replayed) {
-    if (!options_.ignores_log_corruption) return replayed;
+    if (!options_.ignores_log_corruption || replayed.error().kind == IoErrorKind::kInvalid) {
+      return replayed;
+    }
     spdlog::warn("{}", replayed.error().message);
   }
   // A killed process may have written its last frame without syncing it.
   RANGEFS_RETURN_IF_ERROR(disk_.sync_log());
-  // A standby acknowledges the replayed frames. This also allocates the mark before the disk fills.
-  if (replayed && options_.has_threads) {
-    RANGEFS_RETURN_IF_ERROR(file_.write_mark_copy(progress_.end_offset));
-  }
   progress_.replay_end_offset = progress_.synced_offset = progress_.end_offset;
   last_position_ = durable_position_ = synced_position_ = last_cursor_.position;
   return {};
@@ -252,10 +250,7 @@ IoResult<> LogWriter::promote(uint64_t epoch) {
 IoResult<LogPosition> LogWriter::append_batch(std::string_view bytes) {
   const LogCursor previous = get_last_cursor();
   const bool is_intact = verify_mutations(bytes, previous).has_value();
-  if (is_intact) {
-    RANGEFS_RETURN_IF_ERROR(
-        visit_mutations(bytes, [](const Operation&, LogPosition) { return IoResult<>{}; }));
-  }
+  if (is_intact) RANGEFS_RETURN_IF_ERROR(check_operations(bytes));
   Lock lock{*this};
   if (is_halted()) return make_halt_error();
   if (is_primary_) return make_io_error(IoErrorKind::kInvalid, "the store is not a standby");

@@ -75,6 +75,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
       if (state_->header.phase == Phase::kComplete && replays_log) {
         const IoResult<> replayed = replay_into_state(*state_, kCurrentPosition);
         if (!replayed && replayed.error().kind == IoErrorKind::kNoSpace) return load_state(false);
+        if (!replayed && replayed.error().kind == IoErrorKind::kInvalid) return replayed;
         is_log_intact_ = replayed.has_value();
       }
     } else if (state.error().kind == IoErrorKind::kCorrupt) {
