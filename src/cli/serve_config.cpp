@@ -180,6 +180,9 @@ class ConfigLoader {
         std::min(config.store.write_buffer_bytes, config.store.log_bytes / 4);
     // With more cores, the memory gains nothing.
     if (count_usable_cpus() < 8) config.store.max_burst_bytes = 4 * config.store.write_buffer_bytes;
+    if (!settings_.store_id_file.empty()) {
+      config.store_id_file = fs::absolute(settings_.store_id_file);
+    }
     if (!settings_.mount.empty()) config.mountpoint = fs::absolute(settings_.mount);
     if (!settings_.monitor.empty()) {
       config.monitor = unwrap("monitor", parse_endpoint(settings_.monitor));

@@ -23,6 +23,7 @@ struct SettingInfo {
 /// The settings of `rangefs serve` as users write them, with their defaults.
 struct ServeSettings {
   std::filesystem::path data_dir;
+  std::filesystem::path store_id_file;
   std::vector<std::string> listen = {"127.0.0.1:2049"};
   std::vector<std::string> allow_network;
   int64_t lease_seconds = NfsServerOptions{}.lease.count();
@@ -64,6 +65,8 @@ struct ServeSettings {
   void visit_fields(auto visit) {
     using Info = SettingInfo;
     visit(Info{"data_dir", "DIR", "Data directory; initialized if empty (required)"}, data_dir);
+    visit(Info{"store_id_file", "FILE", "Record the store here, and refuse any other later"},
+          store_id_file);
     visit(Info{"listen", "ADDRESS", "HOST:PORT, [IPV6]:PORT or unix:PATH; repeatable"}, listen);
     visit(Info{"allow_network", "CIDR", "Accept clients of this network too; repeatable"},
           allow_network);

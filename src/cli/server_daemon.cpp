@@ -8,6 +8,7 @@
 #include "backup/backup_service.h"
 #include "backup/snapshot_service.h"
 #include "cli/group/replication_admin.h"
+#include "cli/store_id_file.h"
 #include "cluster/mount_hosts.h"
 #include "net/local_peer.h"
 #include "replication/membership/replica_disk.h"
@@ -69,7 +70,7 @@ tl::expected<void, std::string> ServerDaemon::start_single_server() {
     return tl::make_unexpected(ended.error().message);
   }
   config_.store.on_failure = [](const IoError& error) { exit_after_failure(error.message); };
-  auto store = LogStore::open(config_.data_directory, config_.store);
+  auto store = open_recorded_store(config_.data_directory, config_.store_id_file, config_.store);
   if (!store) return tl::make_unexpected(store.error().message);
   store_ = std::move(*store);
   complete_membership_end(config_.data_directory, *store_);

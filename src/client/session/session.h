@@ -210,6 +210,7 @@ class Session {
   void bind_connection();
   void handle_bind_reply(Reply& reply);
   void handle_namespace_reply(Reply& reply);
+  void refuse_other_store();
   void handle_exchange_reply(Reply& reply);
   void handle_create_reply(Reply& reply);
   void handle_destroy_session_reply(Reply& reply);
@@ -230,6 +231,7 @@ class Session {
   uint64_t verifier_;
   nfs::ClientId client_id_ = 0;
   std::string server_scope_;
+  bool is_other_store_reported_ = false;
   bool is_server_rangefs_ = false;
   ChangeNotices change_notices_;
   nfs::Features features_ = 0;

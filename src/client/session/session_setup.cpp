@@ -13,6 +13,7 @@ using nfs::Attr;
 using nfs::Status;
 
 constexpr Duration kSetupRetryDelay = 50ms;
+constexpr Duration kOtherStoreRetryDelay = 500ms;
 constexpr uint32_t kMaxOperationCount = 1024;
 constexpr uint32_t kMaxCachedReplySize = 32768;
 constexpr uint32_t kMaxCallbackSize = 16384;
@@ -213,11 +214,27 @@ void Session::handle_bind_reply(Reply& reply) {
   if (!needs_reclaim_) enter_ready_state();
 }
 
+// The server may have started without its data disk. Its own store still has this client's locks.
+void Session::refuse_other_store() {
+  if (!std::exchange(is_other_store_reported_, true)) {
+    context_.effects.report_event(
+        {.type = EventType::kDisconnected,
+         .detail = "the server has another store; waiting for the previous one"});
+  }
+  setup_timer_ = context_.timers.add_timer(context_.now + kOtherStoreRetryDelay,
+                                           [this] { drop_connection(); });
+}
+
 void Session::handle_exchange_reply(Reply& reply) {
   nfs::ExchangeIdResult result;
   if (!reply.take_result(result)) return retry_setup(reply.get_status());
-  // RFC 8881 section 8.4.2.1: state can be reclaimed only within one server scope.
-  if (epoch_ != 0 && result.server_scope != server_scope_) listener_.handle_revocation();
+  if (epoch_ != 0 && result.server_scope != server_scope_) {
+    // The scope of a rangefs server is its store ID. The root group's referrals name the others'.
+    if (is_server_rangefs_ && context_.options.group_index == 0) return refuse_other_store();
+    // RFC 8881 section 8.4.2.1: state can be reclaimed only within one server scope.
+    listener_.handle_revocation();
+  }
+  is_other_store_reported_ = false;
   server_scope_ = result.server_scope;
   is_server_rangefs_ =
       result.implementation && result.implementation->name == nfs::kImplementationName;
