@@ -42,20 +42,21 @@ IoResult<BackupChain> BackupChain::open(const std::vector<std::filesystem::path>
   RANGEFS_RETURN_IF_ERROR(chain);
   // A newer backup could follow one that is not needed.
   for (BackupFile& file : files) RANGEFS_RETURN_IF_ERROR(file.skip_contents());
-  // The time of a backup of format version 1 is known only now.
-  RANGEFS_RETURN_IF_ERROR(check_is_newest(chain->get_newest(), files));
   return chain;
 }
 
 IoResult<BackupChain> BackupChain::select_files(std::vector<BackupFile>& files) {
   auto next = std::max_element(files.begin(), files.end(), is_older);
   for (const BackupFile& file : files) {
-    if (!next->get_header() && files.size() > 1) {
-      return make_io_error(IoErrorKind::kInvalid,
-                           "{} has format version 1 and is complete; name only one such backup",
-                           file.get_name());
+    // Only the wall clock could tell its order.
+    if (!file.get_header() && files.size() > 1) {
+      return make_io_error(
+          IoErrorKind::kInvalid,
+          "{} has format version 1 and is complete; name it alone, or leave it out",
+          file.get_name());
     }
-    if (file.get_header() && file.get_header()->store_id != next->get_header()->store_id) {
+    if (file.get_header() && next->get_header() &&
+        file.get_header()->store_id != next->get_header()->store_id) {
       return make_io_error(IoErrorKind::kInvalid, "{} and {} are backups of different stores",
                            file.get_name(), next->get_name());
     }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Commands of 0.3.0 report success for a partly restored file of an upgraded server.
+"""Commands of 0.4.0 report success for a partly restored file of an upgraded server.
 
 Its `backup` replaces the intact backup with one of the mixed file. With --restore, its `restore`
 exits with status 0, but locks still fail. --control runs the current commands.
@@ -24,7 +24,7 @@ def check_command(workspace):
     ).kill()
     assert agent.try_source("file.lock()")[0] == "OSError"
 
-    version = "current" if IS_CONTROL else "0.3.0"
+    version = "current" if IS_CONTROL else "0.4.0"
     if "--restore" in sys.argv:
         status = server.run_command(*arguments, version=version).returncode
         result = agent.try_source("file.lock().release()")

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""A C++ program built against 0.3.0 loads the new library, and crashes in it.
+"""A C++ program built against 0.4.0 loads the new library, and crashes in it.
 
-`NameOptions` and `DirectoryPage` have grown, but the symbol version is still RANGEFS_CXX_0.3.
+That happens if a structure has grown, but the symbol version is still RANGEFS_CXX_0.4.
 The program calls `remove_async`.
---control runs it with the library of 0.3.0.
+--control runs it with the library of 0.4.0.
 """
 import os
 import subprocess
@@ -28,7 +28,7 @@ int main(int, char** argv) {
 
 
 def check_program(workspace):
-    earlier_build = get_build_directory("0.3.0")
+    earlier_build = get_build_directory("0.4.0")
     program_path = workspace.get_path("program")
     command = ["c++", "-std=c++20", "-O2", "-x", "c++", "-"]
     command += [f"-I{earlier_build}/../include", f"-L{earlier_build}", "-lrangefs"]
@@ -44,7 +44,7 @@ def check_program(workspace):
         timeout=20,
     )
     return (
-        result.returncode == 0 or "version `RANGEFS_CXX_0.3' not found" in result.stderr,
+        result.returncode == 0 or "version `RANGEFS_CXX_0.4' not found" in result.stderr,
         "status 0, or the dynamic linker refuses the program",
         f"status={result.returncode} stderr={result.stderr!r}",
     )

@@ -4,23 +4,14 @@
 --control takes the first backup with 0.2.0.
 """
 import os
-import shutil
 
-from operator_harness import Agent, IS_CONTROL, Server, run_rangefs, run_scenario
+from operator_harness import IS_CONTROL, Server, extract_fixture, run_rangefs, run_scenario
 
 
 def check_backup(workspace):
-    server = Server(workspace, version="0.2.0" if IS_CONTROL else "0.1.0").start()
-    writer = Agent(workspace, server.version)
-    writer.run_source(
-        f"client = rangefs.Client('{server.address}'); file = client.open('/ledger', 'c+');"
-        "file.write(0, b'balance'); client.close()"
-    )
-    backup = workspace.get_path("nightly.rangefs")
-    server.run_command("backup", backup, check=True)
-    server.stop()
-    shutil.rmtree(server.data_directory)  # The machine is reinstalled with the current version.
-    server.start("current")
+    release = "0.2.0" if IS_CONTROL else "0.1.0"
+    backup = extract_fixture(release, "imported-ledger", workspace.get_path("lost")) + "/backup"
+    server = Server(workspace).start()  # The machine is reinstalled with the current version.
     result = server.run_command("backup", backup)
     print(f"backup of the empty store: status {result.returncode}: {result.stderr.strip()}")
     run_rangefs("restore", backup, "--data-dir", workspace.get_path("restored"), check=True)
@@ -34,8 +25,8 @@ def check_backup(workspace):
     names = os.listdir(workspace.get_path("tree"))
     return (
         names == ["ledger"],
-        "nightly.rangefs still restores ['ledger']",
-        f"status {result.returncode}; nightly.rangefs restores {names}",
+        "the backup still restores ['ledger']",
+        f"status {result.returncode}; the backup restores {names}",
     )
 
 

@@ -6,14 +6,16 @@ the current version instead.
 """
 import os
 
-from operator_harness import IS_CONTROL, Server, run_scenario, wait_until
+from operator_harness import IS_CONTROL, Server, extract_fixture, run_scenario, wait_until
 
 
 def check_start(workspace):
-    backup_path = workspace.get_path("full.rangefs")
-    old_server = Server(workspace, "old", version="current" if IS_CONTROL else "0.1.0")
-    old_server.start().stop()
-    old_server.run_command("backup", backup_path, check=True)
+    backup_path = extract_fixture("0.1.0", "imported-ledger", workspace.get_path("old")) + "/backup"
+    if IS_CONTROL:
+        os.remove(backup_path)
+        old_server = Server(workspace, "current")
+        old_server.start().stop()
+        old_server.run_command("backup", backup_path, check=True)
     os.truncate(backup_path, os.path.getsize(backup_path) - 10 if IS_CONTROL else 60)
     server = Server(workspace)
     print("restore:", server.run_command("restore", backup_path).stderr.strip())

@@ -2,7 +2,8 @@
 """After an interrupted restore of a tree, clients read restored files beside unrestored ones.
 
 The files outnumber the restore's threads. --control does not interrupt the restore.
-With --serve-with-release, 0.3.0 must refuse the directory until the files are accepted.
+With --serve-with-release, 0.4.0, which does not know the table of the marks, must refuse the
+directory, also if only the log has them.
 """
 import signal
 import sys
@@ -13,19 +14,17 @@ from stopped_command import start_stopped_command
 FILE_COUNT = 200
 
 
-def start_release(workspace, server):
-    """Returns whether 0.3.0 serves the directory. Otherwise the current version does again."""
-    # A backup waits until the store has applied its log.
-    server.run_command("backup", workspace.get_path("applied.rangefs"))
-    server.stop()
+def is_refused_by_release(server):
+    """Kills the server. The current version serves again if 0.4.0 refuses the directory."""
+    server.stop(signal.SIGKILL)
     try:
-        server.start("0.3.0")
-        return True
+        server.start("0.4.0")
+        return False
     except HarnessError:
-        if "the store has format version 4" not in server.read_log():
+        if "the store has format version 5" not in server.read_log():
             raise
     server.start("current")
-    return False
+    return True
 
 
 def check_tree(workspace):
@@ -57,8 +56,8 @@ def check_tree(workspace):
     restore = start_stopped_command(workspace, arguments, STOP_AT_READ="1")
     restore.send_signal(signal.SIGCONT if IS_CONTROL else signal.SIGKILL)
     restore.wait(60)
-    if "--serve-with-release" in sys.argv:
-        start_release(workspace, server)
+    if "--serve-with-release" in sys.argv and not is_refused_by_release(server):
+        return False, "0.4.0 refuses the store", "it serves"
     readable = [data for data in read_files() if "Input/output error" not in str(data)]
     if len(set(b"".join(readable))) > 1:
         return False, "one version, or EIO", set(readable)
@@ -69,8 +68,6 @@ def check_tree(workspace):
             return False, "only the accepted file is readable", f"{count} are"
         server.run_command("admin", "accept-partial-restore", "/", check=True)
     errors = [data for data in read_files() if not isinstance(data, bytes)]
-    if "--serve-with-release" in sys.argv and not start_release(workspace, server):
-        return False, "0.3.0 serves the accepted files", "it refuses the store"
     return not errors, "accepted files are readable", errors
 
 

@@ -9,6 +9,10 @@ import sys
 import tempfile
 import time
 import traceback
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).parents[2] / "upgrade"))
+from release_fixtures import extract_fixture, extract_store, read_store_files  # noqa: E402, F401
 
 IS_CONTROL = "--control" in sys.argv
 
@@ -18,7 +22,7 @@ class HarnessError(Exception):
 
 
 def get_build_directory(version):
-    """Returns the build directory of `version`: "0.1.0", "0.2.0" or "current"."""
+    """Returns the build directory of `version`: a release such as "0.4.0", or "current"."""
     if version == "current":
         return os.environ["RANGEFS_BUILD_DIRECTORY"]
     variable = "RANGEFS_" + version.replace(".", "_")

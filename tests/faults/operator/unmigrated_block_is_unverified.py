@@ -5,20 +5,16 @@
 """
 import os
 
-from operator_harness import Agent, IS_CONTROL, Server, run_scenario, write_file
+from operator_harness import Agent, IS_CONTROL, Server, extract_store, run_scenario, write_file
 
 
 def check_ledger(workspace):
-    source_directory = workspace.get_path("source")
-    os.mkdir(source_directory)
-    write_file(source_directory + "/ledger", b"balance=1000")
-    server = Server(workspace, version="0.1.0")
-    server.start().stop()
-    server.run_command("import", source_directory, check=True)
+    data_directory = extract_store("0.1.0", "imported-ledger", workspace.get_path("old"), "store")
+    server = Server(workspace, data_directory=data_directory)
     [name] = os.listdir(server.data_directory + "/data")
     if not IS_CONTROL:
         write_file(f"{server.data_directory}/data/{name}", b"balance=0000")
-    server.start("current")
+    server.start()
     status, data = Agent(workspace).try_source(
         f"rangefs.Client('{server.address}').open('/ledger', 'r').read(0, 100)"
     )

@@ -8,7 +8,15 @@ import os
 import shutil
 import time
 
-from operator_harness import Agent, IS_CONTROL, Server, run_scenario, wait_until, write_file
+from operator_harness import (
+    Agent,
+    IS_CONTROL,
+    Server,
+    extract_store,
+    read_store_files,
+    run_scenario,
+    wait_until,
+)
 
 IDLE_SECONDS = 3
 
@@ -22,25 +30,21 @@ def is_migration_idle(disk_directory):
 
 def check_writes(workspace):
     disk_directory = workspace.mount_tmpfs("disk", "600m" if IS_CONTROL else "160m")
-    server = Server(workspace, version="0.1.0", data_directory=disk_directory)
-    server.start().stop()
-    os.rmdir(disk_directory + "/data")
     workspace.mount_tmpfs("disk/data", "600m")
-    source_directory = workspace.mount_tmpfs("source", "200m")
-    for index in range(15):
-        write_file(f"{source_directory}/{index}", b"x" * (10 << 20))
-    server.run_command("import", source_directory, check=True)
+    extract_store("0.1.0", "15-files-of-10-mib", disk_directory)
+    files = read_store_files(disk_directory)
 
-    expected = "writes succeed, or the upgrade is refused and 0.1.0 still serves"
-    server.start("current", waits=False)
+    expected = "writes succeed, or the upgrade is refused and leaves the store unchanged"
+    server = Server(workspace, data_directory=disk_directory).start(waits=False)
     wait_until(
         lambda: server.process.poll() is not None
         or (server.call_admin("status") or {}).get("state") in ("serving", "grace"),
         description="the server starts or exits",
     )
     if server.process.poll() is not None:
-        server.start("0.1.0")
-    wait_until(server.check_serving, description="the server serves")
+        has_format_1 = not os.path.exists(disk_directory + "/metadata")
+        is_unchanged = has_format_1 and read_store_files(disk_directory) == files
+        return is_unchanged, expected, f"{is_unchanged=}; {server.read_log().strip()}"
     writer = Agent(workspace)
     writer.run_source(f"file = rangefs.Client('{server.address}').open('/0', 'r+')")
     wait_until(lambda: is_migration_idle(disk_directory), description="the migration is idle")

@@ -2,40 +2,38 @@
 """One start during the upgrade from 0.1.0 while `data/` is not mounted destroys all files.
 
 That start marks every block as lost. The next one, with `data/` mounted, deletes the intact files.
---control makes the start without `data/` with 0.1.0, which does no harm.
+--control leaves out the start without `data/`.
 """
 import os
 import subprocess
 import time
 
-from operator_harness import Agent, IS_CONTROL, Server, run_scenario, wait_until, write_file
+from operator_harness import Agent, IS_CONTROL, Server, extract_store, run_scenario, wait_until
 
 MIGRATION_SECONDS = 3
 
 
 def check_ledger(workspace):
-    source_directory, volume_directory = map(workspace.get_path, ("source", "volume"))
-    os.mkdir(source_directory)
-    write_file(source_directory + "/ledger", b"balance=1000")
-    server = Server(workspace, version="0.1.0")
-    server.start().stop()
-    server.run_command("import", source_directory, check=True)
+    volume_directory = workspace.get_path("volume")
+    data_directory = extract_store("0.1.0", "imported-ledger", workspace.get_path("old"), "store")
+    server = Server(workspace, data_directory=data_directory)
     mountpoint = server.data_directory + "/data"
     os.rename(mountpoint, volume_directory)
     os.mkdir(mountpoint)
 
-    server.start("0.1.0" if IS_CONTROL else "current", waits=False)
-    wait_until(
-        lambda: server.process.poll() is not None or server.call_admin("status"),
-        description="the server starts or exits",
-    )
-    time.sleep(MIGRATION_SECONDS)
-    server.stop()
+    if not IS_CONTROL:
+        server.start(waits=False)
+        wait_until(
+            lambda: server.process.poll() is not None or server.call_admin("status"),
+            description="the server starts or exits",
+        )
+        time.sleep(MIGRATION_SECONDS)
+        server.stop()
 
     os.makedirs(mountpoint, exist_ok=True)
     subprocess.run(["mount", "--bind", volume_directory, mountpoint], check=True)
     workspace.mountpoints.append(mountpoint)
-    server.start("current")
+    server.start()
     wait_until(lambda: not os.listdir(mountpoint), description="the migration empties data/")
     _, data = Agent(workspace).try_source(
         f"rangefs.Client('{server.address}').open('/ledger', 'r').read(0, 100)"

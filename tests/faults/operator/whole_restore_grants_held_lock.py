@@ -4,7 +4,7 @@ lease.
 
 The holder reaches the server through 127.0.0.2, and those packets are dropped for a few seconds.
 --control restarts the server on its own directory instead of a restored one.
-With --serve-with-release, 0.3.0 serves the directory.
+With --serve-with-release, 0.4.0 serves first and restores the backup.
 """
 import shutil
 import subprocess
@@ -14,7 +14,8 @@ from operator_harness import Agent, IS_CONTROL, Server, run_scenario
 
 
 def check_exclusion(workspace):
-    server = Server(workspace, options=["--listen", "127.0.0.2:2049"]).start()
+    version = "0.4.0" if "--serve-with-release" in sys.argv else "current"
+    server = Server(workspace, version=version, options=["--listen", "127.0.0.2:2049"]).start()
     holder, competitor = Agent(workspace), Agent(workspace)
     holder.run_source(
         "client = rangefs.Client('127.0.0.2:2049'); file = client.open('/ledger', 'c+');"
@@ -35,7 +36,7 @@ def check_exclusion(workspace):
     if not IS_CONTROL:
         shutil.rmtree(server.data_directory)
         server.run_command("restore", backup, check=True)
-    server.start("0.3.0" if "--serve-with-release" in sys.argv else None)
+    server.start("current")
     status, _ = competitor.try_source(
         f"client = rangefs.Client('{server.address}');"
         "file = client.open('/ledger', 'r+', timeout=3);"

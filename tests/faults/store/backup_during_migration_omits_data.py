@@ -5,31 +5,25 @@ One lseek(SEEK_DATA) of the backup is delayed until the migration has shortened 
 --control delays nothing.
 """
 import os
-import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from store_harness import DiskFaults, IS_CONTROL, MIB, Server, run_scenario, wait_until
+
+sys.path.append(str(Path(__file__).parents[2] / "upgrade"))
+from release_fixtures import extract_store  # noqa: E402
 
 FILE_SIZE = 200 * MIB
 
 
 def run(workspace):
     disk = workspace.mount_tmpfs(2600)
-    os.mkdir(disk + "/source")
+    extract_store("0.1.0", "ledger-of-200-mib", disk + "/data")
+    # A data file of 0.1.0 has the plain bytes, and no checksum.
     expected_data = os.urandom(MIB) * (FILE_SIZE // MIB)
-    with open(disk + "/source/ledger", "wb") as file:
-        file.write(expected_data)
-    subprocess.run(
-        [
-            os.environ["RANGEFS_0_1_0"] + "/build/rangefs",
-            "import",
-            disk + "/source",
-            "--data-dir",
-            disk + "/data",
-        ],
-        check=True,
-        timeout=60,
-    )
+    [data_path] = Path(disk, "data/data").iterdir()
+    data_path.write_bytes(expected_data)
     faults = DiskFaults(workspace)
     # The migration waits in its first writeback until the backup has reached the data file.
     faults.set_rule(1, faults.WRITEBACK, "/blocks/0", error_number=0, delay_ms=60000)

@@ -4,7 +4,8 @@
 A group repairs only the damage that is reported. --control shortens the data file instead.
 """
 import os
-import subprocess
+import sys
+from pathlib import Path
 
 from store_harness import (
     BLOCK_SIZE,
@@ -18,19 +19,13 @@ from store_harness import (
     wait_until,
 )
 
-OLD_PROGRAM = os.environ["RANGEFS_0_1_0"] + "/build/rangefs"
+sys.path.append(str(Path(__file__).parents[2] / "upgrade"))
+from release_fixtures import extract_store  # noqa: E402
 
 
 def run(workspace):
     disk = workspace.mount_tmpfs(1000)
-    os.mkdir(disk + "/source")
-    with open(disk + "/source/ledger", "wb") as file:
-        file.write(b"o" * (4 * MIB))
-    subprocess.run(
-        [OLD_PROGRAM, "import", disk + "/source", "--data-dir", disk + "/data"],
-        check=True,
-        timeout=60,
-    )
+    extract_store("0.1.0", "ledger-of-4-mib", disk + "/data")
     [name] = os.listdir(disk + "/data/data")
     faults = DiskFaults(workspace)
     if IS_CONTROL:

@@ -1,20 +1,17 @@
 #!/usr/bin/env python3
-"""A client certificate with a compressed EC point, which 0.2.0 accepts, is refused.
+"""A client certificate with a compressed EC point is refused.
 
 The control's certificate has an uncompressed point.
 """
 
-import os
 import subprocess
 
-import harness
 from harness import IS_CONTROL, Server, run_scenario
 from tls_support import create_certificate, create_tls_config, start_tls_proxy
 import wire_format as wire
 
 
-def try_connection(program: str) -> str:
-    harness.PROGRAM = program
+def try_connection() -> str:
     server = Server("--log-size-mib", "32")
     server.write_config(create_tls_config(server.directory))
     point_format = "uncompressed" if IS_CONTROL else "compressed"
@@ -38,9 +35,8 @@ def try_connection(program: str) -> str:
 
 
 def check_certificate() -> tuple[bool, str, str]:
-    current = try_connection(harness.PROGRAM)
-    previous = try_connection(os.path.join(os.environ["RANGEFS_0_2_0"], "build/rangefs"))
-    return current == previous, f"as 0.2.0: {previous}", current
+    result = try_connection()
+    return result == "accepted", "accepted", result
 
 
 run_scenario(check_certificate)

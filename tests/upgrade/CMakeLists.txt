@@ -1,0 +1,3 @@
+rangefs_add_test(upgrade rangefs_memory_disk rangefs_test_support)
+add_dependencies(upgrade_test rangefs)
+target_compile_definitions(upgrade_test PRIVATE FIXTURE_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}/fixtures")
