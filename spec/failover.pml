@@ -3,9 +3,8 @@
  *
  * The log is one entry. Each replica acts on its own, possibly outdated, copy of the key.
  * Pauses and partitions need no events: any step, including a compare-and-swap, may be delayed
- * without bound. One disk may be lost, or be replaced by an older image.
- *
- * Only primaries of version 0.3.0 set uses_quorum. Later versions must take over from them.
+ * without bound. One disk may be lost, or be replaced by an older image. Two of three
+ * in-sync disks may also be replaced by older images together.
  *
  * To clients a failover is a restart, which delegation.pml covers, provided that the properties
  * here hold: one primary serves at a time, and it has every committed entry.
@@ -24,7 +23,7 @@
 #define contains(set, n) (((set) & single(n)) != 0)
 #define has_two(set) (((set) & ((set) - 1)) != 0)
 
-typedef Key { byte version; byte epoch; byte primary; byte in_sync; bool uses_quorum }
+typedef Key { byte version; byte epoch; byte primary; byte in_sync }
 
 Key etcd;
 Key view[3];
@@ -34,7 +33,6 @@ bool is_promising[3];  /* It has granted a lease, and that has not expired. */
 byte leases[3];        /* The standbys whose leases the primary holds. */
 byte caught_up[3];     /* The standbys that have acknowledged the primary's whole log. */
 byte joining[3];
-byte awaited[3];       /* The standbys that may not lag in a state that has been proposed. */
 byte restarted;        /* These may be older images of their disks. */
 byte released_epochs;
 byte has_entry;
@@ -67,61 +65,56 @@ bool is_committed;
 #endif
 #define follows(n) (is_up(n) && view[n].epoch == view[self].epoch)
 
-#ifdef WITHOUT_RECORDING_QUORUM
-#define may_one_lag (view[self].in_sync == ALL)
-#else
-#define may_one_lag view[self].uses_quorum
-#endif
-#define lagging (view[self].in_sync & ~single(self) & ~caught_up[self])
-#define is_acknowledged \
-  ((awaited[self] & ~caught_up[self]) == 0 && (may_one_lag -> !has_two(lagging) : lagging == 0))
+#define is_acknowledged ((required(self) & ~caught_up[self]) == 0)
 
-/* The in-sync replicas whose logs are no longer than this one's. */
-#define witnesses \
-  (view[self].in_sync & ~lost_disks & (contains(has_entry, self) -> ALL : ~has_entry))
+/* The in-sync replicas in `set` whose logs are no longer than this one's. */
+#define witnesses(set) \
+  ((set) & view[self].in_sync & ~lost_disks & (contains(has_entry, self) -> ALL : ~has_entry))
 #ifdef WITHOUT_DISTRUSTING_RESTARTS
-#define verified witnesses
+#define verified(set) witnesses(set)
 #else
-#define verified (witnesses & ~restarted)
+#define verified(set) (witnesses(set) & ~restarted)
 #endif
-#define has_enough_witnesses \
-  (witnesses == (view[self].in_sync & ~lost_disks) || \
-   (view[self].uses_quorum -> has_two(verified) : verified != 0 || has_two(witnesses)))
+#ifdef WITHOUT_WHOLE_IN_SYNC_SET
+#define have_all_reported(set) has_two(witnesses(set))
+#else
+#define have_all_reported(set) (witnesses(set) == (view[self].in_sync & ~lost_disks))
+#endif
+#define is_confirmed(set) (verified(set) != 0 || have_all_reported(set))
 
-inline set_key(key, new_version, new_epoch, new_primary, new_in_sync, new_uses_quorum) {
+#ifdef WITHOUT_COMPARING_BEFORE_CLAIM
+#define may_claim(set) true
+#else
+#define may_claim(set) is_confirmed(set)
+#endif
+
+inline set_key(key, new_version, new_epoch, new_primary, new_in_sync) {
   key.version = new_version;
   key.epoch = new_epoch;
   key.primary = new_primary;
-  key.in_sync = new_in_sync;
-  key.uses_quorum = new_uses_quorum
+  key.in_sync = new_in_sync
 }
 
-inline demote() {
-  is_primary[self] = false;
-  leases[self] = 0;
-  caught_up[self] = 0;
-  joining[self] = 0;
-  awaited[self] = 0
+inline demote(n) {
+  is_primary[n] = false;
+  leases[n] = 0;
+  caught_up[n] = 0;
+  joining[n] = 0
+}
+
+/* A restarted process needs a new epoch, so no state names it as the primary. */
+inline roll_back(n) {
+  restarted = restarted | single(n);
+  has_entry = has_entry & ~single(n);
+  if :: etcd.primary == n -> etcd.primary = NOBODY :: else fi;
+  view[n].primary = NOBODY;
+  demote(n)
 }
 
 /* The replica learns the result only in a later step. */
-inline swap_key(new_epoch, new_in_sync, new_uses_quorum) {
-  set_key(etcd, etcd.version + 1, new_epoch, self, new_in_sync, new_uses_quorum)
+inline swap_key(new_epoch, new_in_sync) {
+  set_key(etcd, etcd.version + 1, new_epoch, self, new_in_sync)
 }
-
-/* Proposes a state in which every replica of `new_in_sync` has every committed entry. */
-inline propose_without_quorum(new_in_sync) {
-#ifndef WITHOUT_AWAITING_PROPOSALS
-  awaited[self] = (new_in_sync) & ~single(self);
-#endif
-  swap_key(view[self].epoch, new_in_sync, false)
-}
-
-#ifdef WITHOUT_COMPLETE_REMAINDER
-#define is_complete_set(set) true
-#else
-#define is_complete_set(set) (!view[self].uses_quorum || (lagging & (set)) == 0)
-#endif
 
 /* What replica `self`, as primary or candidate, does with replica `peer`. */
 proctype run_pair(byte self; byte peer) {
@@ -140,49 +133,42 @@ proctype run_pair(byte self; byte peer) {
               caught_up[self] = caught_up[self] | single(peer) }
   :: d_step { is_primary[self] && may_swap &&
               contains(view[self].in_sync, peer) &&
-              is_large_enough(view[self].in_sync & ~single(peer)) &&
-              is_complete_set(~single(peer)) ->
-              propose_without_quorum(view[self].in_sync & ~single(peer)) }
+              is_large_enough(view[self].in_sync & ~single(peer)) ->
+              swap_key(view[self].epoch, view[self].in_sync & ~single(peer)) }
   :: d_step { is_primary[self] && may_swap &&
 #ifndef WITHOUT_CATCH_UP
               contains(caught_up[self], peer) &&
 #endif
               !contains(view[self].in_sync, peer) ->
               joining[self] = single(peer);
-              propose_without_quorum(view[self].in_sync | single(peer)) }
-  /* A standby can also join as the one that lags. */
-  :: d_step { is_primary[self] && may_swap && !view[self].uses_quorum &&
-              (view[self].in_sync | single(peer)) == ALL ->
-              joining[self] = ALL & ~view[self].in_sync;
-              swap_key(view[self].epoch, ALL, true) }
+              swap_key(view[self].epoch, view[self].in_sync | single(peer)) }
+  :: d_step { self < peer && lost_disks == 0 && restarted == 0 && is_committed &&
+              etcd.in_sync == ALL ->
+              roll_back(self);
+              roll_back(peer) }
   /* A claim does not wait for the lease here: the key can change long after the check. */
   :: d_step { !is_primary[self] && may_swap &&
 #ifndef WITHOUT_IN_SYNC_CHECK
               contains(view[self].in_sync, self) &&
 #endif
+              may_claim(single(self) | single(peer)) &&
               contains(view[self].in_sync, peer) ->
-              swap_key(view[self].epoch + 1,
-                       (view[self].uses_quorum -> ALL : single(self) | single(peer)),
-                       view[self].uses_quorum) }
+              swap_key(view[self].epoch + 1, single(self) | single(peer)) }
   od
 }
 
 proctype run_replica(byte self) {
   do
   :: d_step { is_up(self) && etcd.version > view[self].version ->
-              if :: etcd.epoch != view[self].epoch -> demote() :: else fi;
+              if :: etcd.epoch != view[self].epoch -> demote(self) :: else fi;
               joining[self] = 0;
-              awaited[self] = 0;
-              set_key(view[self], etcd.version, etcd.epoch, etcd.primary, etcd.in_sync,
-                      etcd.uses_quorum) }
-  :: d_step { is_primary[self] && may_swap && view[self].uses_quorum && is_complete_set(ALL) ->
-              propose_without_quorum(ALL) }
+              set_key(view[self], etcd.version, etcd.epoch, etcd.primary, etcd.in_sync) }
   :: d_step { is_up(self) && !is_primary[self] &&
+#ifndef WITHOUT_COMPARING_BEFORE_PROMOTION
+              is_confirmed(ALL) &&
+#endif
 #ifndef WITHOUT_LEASE_WAIT
               !is_promising[self] &&
-#endif
-#ifndef WITHOUT_COMPARING_LOGS
-              has_enough_witnesses &&
 #endif
               view[self].primary == self && !contains(released_epochs, view[self].epoch) ->
               is_primary[self] = true }
@@ -193,7 +179,7 @@ proctype run_replica(byte self) {
 #endif
               released_epochs == 0 && etcd.version < MAX_VERSION ->
               released_epochs = single(view[self].epoch);
-              demote() }
+              demote(self) }
   :: d_step { is_promising[self] && contains(released_epochs, view[self].epoch) ->
               is_promising[self] = false }
   /* The primary's copy of a lease ends no later than the standby's. */
@@ -211,26 +197,20 @@ proctype run_replica(byte self) {
 #endif
               contains(has_entry, self) ->
               is_committed = true }
-  /* A restarted process needs a new epoch, so no state names it as the primary. */
-  :: d_step { lost_disks == 0 && restarted == 0 ->
-              restarted = single(self);
-              has_entry = has_entry & ~single(self);
-              if :: etcd.primary == self -> etcd.primary = NOBODY :: else fi;
-              view[self].primary = NOBODY;
-              demote() }
+  :: d_step { lost_disks == 0 && restarted == 0 -> roll_back(self) }
   :: d_step { lost_disks == 0 && restarted == 0 ->
               lost_disks = single(self);
               has_entry = has_entry & ~single(self);
-              demote() }
+              demote(self) }
   od
 }
 
 init {
   atomic {
-    set_key(etcd, 0, 0, 0, ALL, false);
-    set_key(view[0], 0, 0, 0, ALL, false);
-    set_key(view[1], 0, 0, 0, ALL, false);
-    set_key(view[2], 0, 0, 0, ALL, false);
+    set_key(etcd, 0, 0, 0, ALL);
+    set_key(view[0], 0, 0, 0, ALL);
+    set_key(view[1], 0, 0, 0, ALL);
+    set_key(view[2], 0, 0, 0, ALL);
     run run_replica(0); run run_pair(0, 1); run run_pair(0, 2);
     run run_replica(1); run run_pair(1, 0); run run_pair(1, 2);
     run run_replica(2); run run_pair(2, 0); run run_pair(2, 1)

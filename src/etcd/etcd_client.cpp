@@ -133,10 +133,27 @@ EtcdClient::Result<EtcdClient::Entry> EtcdClient::compare_and_swap(const std::st
                            {"target", "VALUE"},
                            {"value", absl::Base64Escape(expected->value)}});
   }
-  const json put = {
-      {"request_put", {{"key", encoded_key}, {"value", absl::Base64Escape(desired)}}}};
+  return send_transaction(encoded_key, comparisons, desired);
+}
+
+// etcd checks its space quota and the permissions for both branches of a transaction.
+EtcdClient::Result<EtcdClient::Entry> EtcdClient::probe_write(const std::string& key) {
+  const std::string encoded_key = absl::Base64Escape(options_.key_prefix + key);
+  const json false_comparison = {{"key", encoded_key}, {"target", "VERSION"}, {"version", -1}};
+  return send_transaction(encoded_key, json::array({false_comparison}), {});
+}
+
+bool EtcdClient::is_persistent_error(const std::string& error) {
+  return absl::StrContains(error, "database space exceeded") ||
+         absl::StrContains(error, "permission denied");
+}
+
+EtcdClient::Result<EtcdClient::Entry> EtcdClient::send_transaction(const std::string& encoded_key,
+                                                                   const json& comparisons,
+                                                                   const std::string& value) {
+  const json put = {{"request_put", {{"key", encoded_key}, {"value", absl::Base64Escape(value)}}}};
   const json get = {{"request_range", {{"key", encoded_key}}}};
-  return send_request("/v3/kv/txn", {{"compare", std::move(comparisons)},
+  return send_request("/v3/kv/txn", {{"compare", comparisons},
                                      {"success", json::array({put, get})},
                                      {"failure", json::array({get})}});
 }

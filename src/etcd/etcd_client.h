@@ -54,9 +54,17 @@ class EtcdClient {
   /// entry afterwards. After an error the change may have happened, or may still happen.
   Result<Entry> compare_and_swap(const std::string& key, const Entry& expected,
                                  const std::string& desired);
+  /// Reads the key in a transaction that etcd refuses whenever it would refuse to write the key.
+  /// Changes nothing.
+  Result<Entry> probe_write(const std::string& key);
+  /// Whether `error` is a refusal that only etcd's administrator can end, unlike an outage.
+  static bool is_persistent_error(const std::string& error);
 
  private:
   Result<Entry> send_request(const std::string& path, const nlohmann::json& request);
+  /// Stores `value` if all `comparisons` hold, and then reads the key.
+  Result<Entry> send_transaction(const std::string& encoded_key, const nlohmann::json& comparisons,
+                                 const std::string& value);
   /// Each throws std::exception.
   void connect_endpoint(const std::string& endpoint);
   void authenticate_user();

@@ -24,14 +24,10 @@ foreach(case_file IN LISTS case_files)
   endforeach()
 endforeach()
 
-# add_upgrade_test(VERSION SUITE): runs SUITE on a group that starts with that release.
-function(add_upgrade_test version suite)
-  set(name faults.upgrade.${version}.${suite})
+# Runs each suite on a group that starts with the previous release.
+foreach(suite RollingUpgradeTest SnapshotUpgradeTest)
+  set(name faults.upgrade.${suite})
   add_test(NAME ${name} CONFIGURATIONS faults COMMAND replication_test --gtest_filter=*${suite}.*)
   set_tests_properties(${name} PROPERTIES LABELS faults TIMEOUT 600 ENVIRONMENT
-      RANGEFS_PREVIOUS_PROGRAM=${PROJECT_SOURCE_DIR}/build/releases/${version}/build/rangefs)
-endfunction()
-add_upgrade_test(0.1.0 RollingUpgradeTest)
-add_upgrade_test(0.2.0 RollingUpgradeTest)
-add_upgrade_test(0.3.0 RollingUpgradeTest)
-add_upgrade_test(0.3.0 SnapshotUpgradeTest)
+      RANGEFS_PREVIOUS_PROGRAM=${PROJECT_SOURCE_DIR}/build/releases/0.4.0/build/rangefs)
+endforeach()

@@ -66,21 +66,22 @@ TEST_P(GroupMemberTest, AnUpgradedMemberLetsAnEarlierVersionServe) {
   EXPECT_LT(wait_until_intact(), 2s);
 }
 
-TEST(MixedVersionTest, IgnoresTheStateOfAnEarlierVersionThatIsNotInSync) {
-  GroupMember member(
-      {.name = "a", .members = {"a", "b", "c"}, .process_id = 1, .protocol_version = 2}, {});
-  Heartbeat heartbeat{
-      .sender = "c",
-      .recipient = "a",
-      .process_id = 3,
-      .state = GroupState{.version = 1, .epoch = 1, .in_sync = {{"a", 1}, {"b", 2}}},
-      .disk = {.disk_id = 3}};
-  member.receive_heartbeat(heartbeat, {});
-  EXPECT_EQ(member.get_state(), std::nullopt);
-  ++heartbeat.sequence;
-  heartbeat.state->in_sync.push_back({"c", 3});
-  member.receive_heartbeat(heartbeat, {});
-  EXPECT_EQ(member.get_state(), heartbeat.state);
+TEST(MixedVersionTest, AnEmptyMemberOfTheLogsVersionGetsASnapshotAndServes) {
+  SimulatedGroup group(1, 2);
+  Node& earlier = group.nodes[0];
+  Node& upgraded = group.nodes[1];
+  group.run_for(3s);
+  group.crash_node(upgraded);
+  upgraded.protocol_version = 2;
+  group.start_node(upgraded);
+  ASSERT_LT(group.measure_write_stall(), 3s);
+  group.run_for(1s);
+  group.crash_node(earlier);
+  earlier.disk = group.make_empty_disk();
+  group.start_node(earlier);
+  EXPECT_LT(group.measure_write_stall(), 4s);
+  EXPECT_EQ(group.find_serving_node(), &earlier);
+  EXPECT_EQ(group.violation, "");
 }
 
 TEST(SingleCopyTest, ServesAloneOnlyUntilTheFirstStandbyHasJoined) {
@@ -187,6 +188,56 @@ TEST_P(GroupMemberTest, RefusesASwitchoverDuringAnEtcdOutage) {
   EXPECT_EQ(group_.find_serving_node(), &primary_);
 }
 
+TEST_P(GroupMemberTest, ReportsARestoredEtcdAndRefusesASwitchover) {
+  const GroupState backup = *group_.etcd_state;
+  group_.run_until([&] { return group_.etcd_state != backup; }, 30s);
+  group_.run_for(100ms);
+  group_.etcd_state = backup;
+  group_.run_for(2s);
+  for (const Node& node : group_.nodes) {
+    EXPECT_THAT(node.member->describe_etcd_fault(), testing::HasSubstr("missing or outdated"));
+  }
+  group_.step_down(primary_, "c");
+  EXPECT_LT(group_.measure_write_stall(), 500ms);
+  EXPECT_EQ(group_.find_serving_node(), &primary_);
+}
+
+TEST_P(GroupMemberTest, RefusesASuccessorThatCannotWriteToEtcd) {
+  other_standby_.member->set_etcd_write_refusal("database space exceeded");
+  group_.run_for(200ms);
+  group_.step_down(primary_, "c");
+  EXPECT_EQ(group_.find_serving_node(), &primary_);
+}
+
+TEST(ElectionTest, ARestartedMemberComparesLogsAgainBeforeItsPromotion) {
+  const GroupState state{.version = 1,
+                         .epoch = 2,
+                         .primary = "b",
+                         .primary_process_id = 2,
+                         .store_id = "s",
+                         .in_sync = {{"b", 2}, {"c", 3}}};
+  const auto make_disk = [](uint64_t disk_id) {
+    return DiskState{.is_ready = true, .store_id = "s", .disk_id = disk_id, .tail = {1, 9}};
+  };
+  GroupMember member({.name = "b", .members = {"a", "b", "c"}, .process_id = 2}, {});
+  member.receive_etcd_reply({true, state}, {});
+  const TimePoint now = TimePoint{} + 2s;
+  const auto report_member = [&](const char* name, uint64_t disk_id) {
+    member.receive_heartbeat({.sender = name,
+                              .recipient = "b",
+                              .process_id = disk_id,
+                              .echo_process_id = 2,
+                              .echo_time = now,
+                              .state = state,
+                              .disk = make_disk(disk_id)},
+                             now);
+    static_cast<void>(member.run_timers(make_disk(2), now));
+    return member.get_role().kind;
+  };
+  EXPECT_EQ(report_member("a", 1), Role::Kind::kIdle);
+  EXPECT_EQ(report_member("c", 3), Role::Kind::kPrimary);
+}
+
 TEST_P(GroupMemberTest, ALateClaimWaitsForALeaseGrantedAfterItWasSent) {
   group_.etcd_request_delay = 3s;
   group_.cut_links = {{"a", "etcd"}, {"a", "b"}, {"a", "c"}};
@@ -256,9 +307,24 @@ TEST_P(GroupMemberTest, NeverPromotesAnOldImageOfAnInSyncDisk) {
   EXPECT_LT(group_.measure_write_stall(), 3s);
 }
 
-TEST_P(GroupMemberTest, AMajorityOfOldImagesWaitsForTheRecordedPosition) {
-  std::array old_images = {standby_.disk, other_standby_.disk};
+TEST_P(GroupMemberTest, AWholeSetOfOldImagesDoesNotServeBelowTheRecordedPosition) {
+  std::array old_images = {primary_.disk, standby_.disk, other_standby_.disk};
   group_.run_for(10s);
+  for (size_t index = 0; index < old_images.size(); ++index) {
+    group_.crash_node(group_.nodes[index]);
+    old_images[index].is_old_image = true;
+    group_.nodes[index].disk = old_images[index];
+  }
+  for (Node& node : group_.nodes) group_.start_node(node);
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  EXPECT_THAT(group_.describe_nodes(), testing::HasSubstr("it is an older image"));
+}
+
+TEST_P(GroupMemberTest, AMajorityOfRecentImagesWaitsForTheWholeInSyncSet) {
+  group_.run_for(40s);
+  std::array old_images = {standby_.disk, other_standby_.disk};
+  group_.run_for(1s);
+  ASSERT_LT(group_.etcd_state->min_commit_position, old_images[0].log.back());
   for (Node& node : group_.nodes) group_.crash_node(node);
   for (const size_t index : {0, 1}) {
     old_images[index].is_old_image = true;
@@ -266,19 +332,41 @@ TEST_P(GroupMemberTest, AMajorityOfOldImagesWaitsForTheRecordedPosition) {
     group_.start_node(group_.nodes[index + 1]);
   }
   EXPECT_EQ(group_.measure_write_stall(), kNever);
-  EXPECT_THAT(group_.describe_nodes(), testing::HasSubstr("it is an older image"));
+  EXPECT_THAT(group_.describe_nodes(), testing::HasSubstr("in-sync members: [a]; start them"));
   group_.start_node(primary_);
   EXPECT_LT(group_.measure_write_stall(), 3s);
 }
 
-TEST_P(GroupMemberTest, AMajorityServesAfterAPowerLossUnlessAllItsDisksAreCopies) {
-  standby_.disk.is_copied = true;
-  for (const bool are_all_copied : {true, false}) {
-    for (Node& node : group_.nodes) group_.crash_node(node);
-    other_standby_.disk.is_copied = are_all_copied;
-    for (Node* node : {&standby_, &other_standby_}) group_.start_node(*node);
-    EXPECT_EQ(group_.measure_write_stall() == kNever, are_all_copied);
-  }
+TEST_P(GroupMemberTest, AfterAPowerLossAnEmptyMemberReplacesALostOne) {
+  for (Node& node : group_.nodes) group_.crash_node(node);
+  primary_.disk = group_.make_empty_disk();
+  for (Node& node : group_.nodes) group_.start_node(node);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(GroupMemberTest, OneUninterruptedMemberSufficesForATakeover) {
+  for (Node* node : {&primary_, &standby_}) group_.crash_node(*node);
+  group_.start_node(standby_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(GroupMemberTest, AMemberThatIsRestoredWithItsMemoryBecomesInactive) {
+  other_standby_.is_disk_stalled = true;
+  group_.run_for(40s);
+  ASSERT_EQ(group_.etcd_state->in_sync.size(), 2);
+  const GroupMember old_memory = *standby_.member;
+  SimulatedGroup::Disk old_image = standby_.disk;
+  old_image.is_old_image = true;
+  group_.run_for(1s);
+  group_.crash_node(primary_);
+  *standby_.member = old_memory;
+  standby_.disk = old_image;
+  other_standby_.is_disk_stalled = false;
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  EXPECT_TRUE(standby_.member->is_process_rolled_back());
+  group_.crash_node(standby_);
+  for (Node* node : {&primary_, &standby_}) group_.start_node(*node);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
 }
 
 TEST_P(GroupMemberTest, APreviousLeaseDelaysATakeoverOnlyWhileItsHolderMayServe) {
@@ -420,6 +508,27 @@ class FaultInjector {
     }
   }
 
+  /// Every member loses power. All but one complete in-sync replica return, with old images.
+  void roll_back_all_but_one() {
+    for (Node& node : group_.nodes) group_.crash_node(node);
+    group_.run_for(7s);  // Until no request to etcd is in flight.
+    const Node& survivor = draw_node();
+    if (!group_.is_intact(survivor)) return;
+    may_replace_disk_ = false;
+    for (Node& node : group_.nodes) {
+      if (&node == &survivor) continue;
+      if (old_images_.contains(node.name)) node.disk = old_images_[node.name];
+      group_.start_node(node);
+    }
+  }
+
+  void save_images() {
+    for (const Node& node : group_.nodes) {
+      old_images_[node.name] = node.disk;
+      old_images_[node.name].is_old_image = true;
+    }
+  }
+
   /// Makes one member slow, or none, which changes the in-sync set.
   void move_slowness() {
     end_slowness();
@@ -513,6 +622,32 @@ TEST_P(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
   }
   EXPECT_GT(epoch_count, 4 * seed_count);
   EXPECT_GT(reduced_set_fault_count, seed_count);
+}
+
+TEST(RollbackScheduleTest, StaysSafeWhileOneInSyncReplicaIsComplete) {
+  const uint64_t first_seed = get_environment_number("RANGEFS_FIRST_SEED", 0);
+  const uint64_t seed_count = get_environment_number("RANGEFS_SEED_COUNT", 100);
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    SCOPED_TRACE("RANGEFS_FIRST_SEED=" + std::to_string(seed));
+    SimulatedGroup group(seed, std::array{3, 5}[seed % 2]);
+    FaultInjector injector(group);
+    for (int round = 0; round < 3; ++round) {
+      group.run_for(10s);
+      injector.save_images();
+      for (uint64_t count = group.draw_below(4); count > 0; --count) {
+        injector.inject_fault();
+        group.run_for(group.draw_below(1500) * 1ms);
+      }
+      group.run_for(100ms);
+      injector.roll_back_all_but_one();
+      group.run_for(5s);
+      injector.end_faults();
+      const Duration write_stall = group.measure_write_stall();
+      SCOPED_TRACE(group.describe_nodes());
+      ASSERT_EQ(group.violation, "");
+      ASSERT_LT(write_stall, kNever);
+    }
+  }
 }
 
 }  // namespace

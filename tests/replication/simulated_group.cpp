@@ -168,7 +168,6 @@ void SimulatedGroup::advance_node(Node& node) {
                                .durable_position = get_position(disk.log, disk.durable_count),
                                .is_promoted = node.is_promoted,
                                .is_out_of_space = node.is_out_of_space,
-                               .is_copied = disk.is_copied,
                                .sent_byte_count = node.sent_byte_count,
                                .small_reply_byte_count = node.small_reply_byte_count},
                               get_local_time(node));
@@ -231,7 +230,7 @@ void SimulatedGroup::pull_log(Node& standby, const Role& role) {
   const uint32_t protocol_version = standby.protocol_version;
   send_message(standby.name, primary, [=, this, &standby, &primary] {
     if (primary.promoted_epoch != role.epoch) return;
-    if (!primary.member->may_stream_to(replica, protocol_version)) {
+    if (!primary.member->may_stream_to(protocol_version)) {
       return primary.member->record_stream_failure(role.epoch, replica.name);
     }
     const std::vector<uint64_t>& log = primary.disk.log;
@@ -239,7 +238,9 @@ void SimulatedGroup::pull_log(Node& standby, const Role& role) {
       primary.member->record_stream_failure(role.epoch, replica.name);
       if (count != 0 && !primary.member->may_overwrite(replica)) return;
       return send_message(primary.name, standby, [=, this, &standby, source = primary.disk] {
-        if (is_unchanged()) install_snapshot(standby, source);
+        if (!is_unchanged()) return;
+        check_entry_versions(standby, source.log);
+        install_snapshot(standby, source);
       });
     }
     primary.member->record_acknowledgement(role.epoch, replica, durable_position,
@@ -247,13 +248,18 @@ void SimulatedGroup::pull_log(Node& standby, const Role& role) {
     const std::vector<uint64_t> entries(log.begin() + count, log.end());
     send_message(primary.name, standby, [=, this, &standby] {
       if (!is_unchanged()) return;
-      for (const uint64_t entry : entries) {
-        if (entry_versions_[entry] <= standby.protocol_version) continue;
-        report_violation(fmt::format("{} gets an entry of a later version", standby.name));
-      }
+      check_entry_versions(standby, entries);
       standby.disk.log.insert(standby.disk.log.end(), entries.begin(), entries.end());
     });
   });
+}
+
+void SimulatedGroup::check_entry_versions(const Node& standby,
+                                          const std::vector<uint64_t>& entries) {
+  for (const uint64_t entry : entries) {
+    if (entry_versions_[entry] <= standby.protocol_version) continue;
+    report_violation(fmt::format("{} gets an entry of a later version", standby.name));
+  }
 }
 
 // The first chunk destroys the standby's copy. The rest arrives only if the primary survives.
@@ -298,11 +304,10 @@ void SimulatedGroup::check_replies() {
 
 void SimulatedGroup::check_in_sync_set() {
   if (!etcd_state) return;
-  bool may_one_lag = etcd_state->uses_quorum_commit && etcd_state->in_sync.size() > 2;
   for (const Replica& replica : etcd_state->in_sync) {
     const Disk& disk = get_node(replica.name).disk;
     if (disk.disk_id == replica.disk_id && !disk.is_old_image &&
-        !holds_acknowledged_entries(disk) && !std::exchange(may_one_lag, false)) {
+        !holds_acknowledged_entries(disk)) {
       report_violation(fmt::format("{} is in sync without an acknowledged entry", replica.name));
     }
   }

@@ -22,7 +22,6 @@ class SimulatedGroup {
     size_t durable_count = 0;
     bool is_old_image = false;
     bool is_standalone = false;
-    bool is_copied = false;
   };
   struct Node {
     std::string name;
@@ -100,6 +99,7 @@ class SimulatedGroup {
   void send_etcd_request(Node& node, const EtcdRequest& request);
   void pull_log(Node& standby, const Role& role);
   void install_snapshot(Node& standby, const Disk& source);
+  void check_entry_versions(const Node& standby, const std::vector<uint64_t>& entries);
   void check_replies();
   void check_in_sync_set();
   void report_violation(const std::string& description);

@@ -45,20 +45,6 @@ class SlowMemberTest : public testing::TestWithParam<Resource> {
   Duration wait_for_join(const Node& node) {
     return group_.run_until([&] { return is_in_sync(node); }, 30s);
   }
-  /// Crashes the primary in a state that protocol version 4 can leave: `node` is in sync, and lacks
-  /// an acknowledged entry.
-  void crash_primary_in_quorum_commit(Node& node) {
-    const SimulatedGroup::Disk lagging_disk = node.disk;
-    group_.run_for(300ms);
-    group_.crash_node(primary_);
-    group_.run_for(10ms);
-    node.disk = lagging_disk;
-    ++group_.etcd_state->version;
-    group_.etcd_state->uses_quorum_commit = true;
-    group_.etcd_state->min_commit_position = 0;
-    ASSERT_TRUE(is_in_sync(node));
-    ASSERT_FALSE(group_.is_intact(node));
-  }
   std::vector<std::string> list_slow_standbys() {
     const Node* primary = group_.find_serving_node();
     return primary->member->list_slow_standbys(group_.get_local_time(*primary));
@@ -177,36 +163,6 @@ TEST_F(SlowMemberTest, ASlowStandbyThatKeepsTimingOutLeavesOnce) {
   EXPECT_EQ(change_count, 0);
   standby_.sync_duration = {};
   EXPECT_LT(wait_for_join(standby_), 11s);
-}
-
-TEST_F(SlowMemberTest, AFailoverAfterQuorumCommitsTakesOneLease) {
-  ASSERT_NO_FATAL_FAILURE(crash_primary_in_quorum_commit(standby_));
-  EXPECT_LT(group_.measure_write_stall(), 1200ms);
-  EXPECT_EQ(group_.find_serving_node(), &other_standby_);
-}
-
-TEST_F(SlowMemberTest, ALaggingStandbyAndAnOldOrEmptyDiskWaitForTheThirdMember) {
-  SimulatedGroup::Disk old_image = other_standby_.disk;
-  old_image.is_old_image = true;
-  group_.run_for(300ms);
-  ASSERT_NO_FATAL_FAILURE(crash_primary_in_quorum_commit(standby_));
-  for (const SimulatedGroup::Disk& disk : {old_image, group_.make_empty_disk()}) {
-    group_.crash_node(other_standby_);
-    other_standby_.disk = disk;
-    group_.start_node(other_standby_);
-    EXPECT_EQ(group_.measure_write_stall(), kNever);
-  }
-  EXPECT_THAT(group_.describe_nodes(), testing::HasSubstr("unreachable members: [a]; start them"));
-  group_.start_node(primary_);
-  EXPECT_LT(group_.measure_write_stall(), 3s);
-}
-
-TEST_F(SlowMemberTest, AfterAPowerLossInQuorumCommitsAnEmptyMemberReplacesALostOne) {
-  ASSERT_NO_FATAL_FAILURE(crash_primary_in_quorum_commit(standby_));
-  for (Node& node : group_.nodes) group_.crash_node(node);
-  primary_.disk = group_.make_empty_disk();
-  for (Node& node : group_.nodes) group_.start_node(node);
-  EXPECT_LT(group_.measure_write_stall(), 3s);
 }
 
 TEST_P(SlowMemberTest, ASlowPrimaryHandsOverOnceAndDelaysNoFurtherCommit) {

@@ -94,15 +94,6 @@ TEST_F(StripedStreamTest, SplitsALargeBatchOverTheChannels) {
   EXPECT_EQ(batch.next_channel_index, 3);
 }
 
-TEST_F(StripedStreamTest, SendsWholeBatchesToAStandbyThatAddsNoChannel) {
-  StripedStream sender(first_sending_channel_);
-  const std::string bytes(300'000, 'x');
-  auto result = std::async(std::launch::async, [&] { return sender.send_batch({1, bytes}, now_); });
-  const Message message = receiving_channels_[0]->receive_message(kTimeout).value();
-  EXPECT_EQ(decode_batch(message.payload).value().bytes.size(), bytes.size());
-  EXPECT_TRUE(result.get());
-}
-
 TEST_F(StripedStreamTest, ShutdownEndsAReceiveOnAnyChannel) {
   EXPECT_TRUE(receiver_->add_channel(1, receiving_channels_[1]));
   transfer_batches(1, 80'000);

@@ -5,70 +5,80 @@
 
 #include <csignal>
 
+#include "net/socket.h"
 #include "replication/ledger_clients.h"
 #include "replication/membership/group_state_client.h"
 #include "replication/test_group.h"
 #include "replication/transport/messages.h"
+#include "replication/transport/peer_network.h"
 #include "wire/xdr.h"
 
 namespace rangefs {
 namespace {
 
-// As protocol version 1 writes them.
-constexpr std::string_view kVersion1State =
+// As version 0.4.0 writes them.
+constexpr std::string_view kVersion5State =
     R"({"epoch":3,"format_version":1,"in_sync":[{"disk_id":11,"name":"a"},{"disk_id":12,"name":"b"}],)"
-    R"("primary":"a","primary_process_id":77,"store_id":"00ff","version":5})";
-constexpr std::string_view kVersion1Heartbeat =
-    R"({"disk":{"disk_id":12,"durable_position":9,"is_ready":true,"is_standalone":false,)"
-    R"("store_id":"00ff","tail":{"epoch":3,"position":9}},"echo_process_id":77,"echo_time":1,)"
-    R"("format_version":1,"is_etcd_available":true,"is_primary":false,"lease_epoch":3,)"
-    R"("lease_expiry":2,"process_id":78,"recipient":"a","released_epoch":0,"send_time":3,)"
-    R"("sender":"b","sequence":4,"state":null,"successor":""})";
+    R"("log_protocol_version":5,"primary":"a","primary_process_id":77,"store_id":"00ff","version":5})";
+// As version 0.1.0 writes it.
 constexpr const char* kVersion1Hello =
     "0000000100000001670000000000000162000000000000000000000c00000001610000000000000000000003";
 
-TEST(UpgradeTest, WritesTheStateExactlyAsVersion1ComparesIt) {
-  EXPECT_EQ(encode_group_state(decode_group_state(kVersion1State).value()), kVersion1State);
+TEST(UpgradeTest, RefusesAStateThatUsesQuorumCommit) {
+  auto state = nlohmann::json::parse(kVersion5State);
+  ASSERT_TRUE(decode_group_state(state.dump()));
+  state["uses_quorum_commit"] = true;
+  const auto decoded = decode_group_state(state.dump());
+  ASSERT_FALSE(decoded);
+  EXPECT_THAT(decoded.error(), testing::HasSubstr("stop all members, delete the key"));
 }
 
-TEST(UpgradeTest, ReadsTheMessagesOfVersion1AndOnlyExtendsThem) {
-  const Heartbeat heartbeat = decode_heartbeat(kVersion1Heartbeat).value();
-  EXPECT_EQ(heartbeat.protocol_version, 1);
-  const auto original = nlohmann::json::parse(kVersion1Heartbeat);
-  for (const auto& change :
-       nlohmann::json::diff(original, nlohmann::json::parse(encode_heartbeat(heartbeat)))) {
-    EXPECT_EQ(change["op"], "add") << change;
+TEST(UpgradeTest, RefusesAndReportsAMemberBelowTheMinimumVersion) {
+  const auto make_hello = [](uint32_t protocol_version) {
+    XdrWriter writer;
+    writer(Hello{
+        .group = "g", .sender = {"b", 12}, .recipient = "a", .protocol_version = protocol_version});
+    return std::string{writer.get_bytes()};
+  };
+  UniqueFd listener = listen_on({"127.0.0.1", 0}).value();
+  const Endpoint address = get_local_endpoint(listener.get());
+  const GroupConfig config{.name = "g",
+                           .secret = std::string(32, 's'),
+                           .timing = {.lease = kTestTimeout},
+                           .members = {{.name = "a"}, {.name = "b"}}};
+  std::atomic<int> refusal_count = 0;
+  std::atomic<int> heartbeat_count = 0;
+  const PeerNetwork network(config, "a", std::move(listener),
+                            {.receive_heartbeat = [&](const Heartbeat&) { ++heartbeat_count; },
+                             .record_unsupported_member =
+                                 [&](const std::string& name) { refusal_count += name == "b"; }});
+  const auto context = TlsContext::create_with_shared_secret(TlsRole::kClient, config.secret);
+  for (const std::string& hello :
+       {absl::HexStringToBytes(kVersion1Hello), make_hello(kMinPeerProtocolVersion - 1),
+        make_hello(kMinPeerProtocolVersion)}) {
+    Channel channel(connect_to(address, kTestTimeout).value());
+    ASSERT_TRUE(channel.start_tls(context, kTestTimeout));
+    const int event_count = refusal_count + heartbeat_count;
+    ASSERT_TRUE(channel.send_message(PeerMessageType::kHello, hello, kTestTimeout));
+    // A refused connection may be closed already.
+    static_cast<void>(
+        channel.send_message(PeerMessageType::kHeartbeat, encode_heartbeat({}), kTestTimeout));
+    ASSERT_TRUE(wait_until([&] { return refusal_count + heartbeat_count > event_count; }));
   }
-
-  const std::string bytes = absl::HexStringToBytes(kVersion1Hello);
-  const Hello hello = decode_hello(bytes).value();
-  EXPECT_EQ(std::tie(hello.sender.name, hello.epoch, hello.protocol_version),
-            std::tuple("b", 3, 1));
-  XdrWriter writer;
-  writer(hello);
-  EXPECT_TRUE(writer.get_bytes().starts_with(bytes));
-}
-
-TEST(UpgradeTest, ReadsABatchOfVersion3AsAStreamWithOneChannel) {
-  const std::string bytes = absl::HexStringToBytes("00000000000000070000000261620000");
-  const StreamBatch batch = decode_batch(bytes).value();
-  EXPECT_EQ(std::tie(batch.commit_position, batch.bytes, batch.stream_id, batch.next_channel_index),
-            std::tuple(7, "ab", 0, 0));
-  XdrWriter writer;
-  writer(batch);
-  EXPECT_TRUE(writer.get_bytes().starts_with(bytes));
+  EXPECT_EQ(refusal_count, 2);
+  EXPECT_EQ(heartbeat_count, 1);
 }
 
 TEST(UpgradeTest, SwapsAStateThatALaterVersionEncodedDifferently) {
   const TestEtcd etcd;
   const EtcdOptions options{.endpoints = {"http://" + etcd.get_address()}};
-  auto later_state = nlohmann::json::parse(kVersion1State);
+  auto later_state = nlohmann::json::parse(kVersion5State);
   later_state["later_field"] = 1;
   ASSERT_TRUE(
       EtcdClient(options, kTestTimeout).compare_and_swap("/g", std::nullopt, later_state.dump(2)));
 
   GroupStateClient client(options, "/g", kTestTimeout);
-  const GroupState expected = decode_group_state(kVersion1State).value();
+  const GroupState expected = decode_group_state(kVersion5State).value();
   GroupState desired = expected;
   ++desired.version;
   EXPECT_EQ(client.execute_request({desired, expected}).value().state, expected);

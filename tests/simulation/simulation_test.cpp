@@ -51,7 +51,7 @@ TEST(SimulationTest, ReplicaGroupKeepsEveryPromise) {
   check_schedules(true, kSeedCount / 4,
                   {"local_grants", "server_grants", "range_recalls", "cached_reads_of_shared_files",
                    "locks_reclaimed", "power_losses", "snapshots", "switchovers", "empty_disks",
-                   "checked_reads"});
+                   "rollbacks_of_both_standbys", "checked_reads"});
 }
 
 TEST(SimulationTest, SeedDeterminesTheSchedule) {

@@ -23,10 +23,10 @@ AdminJson describe_group(const GroupStatus& status) {
   AdminJson result = {{"group", status.group},        {"node", status.node},
                       {"epoch", status.epoch},        {"primary", status.primary},
                       {"serving", status.is_serving}, {"etcd_available", status.is_etcd_available}};
-  result["quorum_commit"] = status.uses_quorum_commit;
   if (!status.unavailability_reason.empty())
     result["unavailability_reason"] = status.unavailability_reason;
-  if (!status.etcd_error.empty()) result["etcd_error"] = status.etcd_error;
+  const std::string& etcd_error = status.etcd_fault.empty() ? status.etcd_error : status.etcd_fault;
+  if (!etcd_error.empty()) result["etcd_error"] = etcd_error;
   result["members"] = std::move(members);
   return result;
 }
@@ -37,9 +37,7 @@ std::vector<MetricSample> collect_metrics(const GroupStatus& status) {
        static_cast<double>(status.epoch)},
       {"replication_serving", "1 if this member is the primary and holds its lease.",
        static_cast<double>(status.is_serving)},
-      {"replication_quorum_commit", "1 if commits do not wait for the slowest standby.",
-       static_cast<double>(status.uses_quorum_commit)},
-      {"replication_etcd_available", "1 if this member's last etcd request succeeded.",
+      {"replication_etcd_available", "1 if this member can read and change the state in etcd.",
        static_cast<double>(status.is_etcd_available)}};
   for (const MemberStatus& member : status.members) {
     samples.push_back({"replication_in_sync",
@@ -52,7 +50,9 @@ std::vector<MetricSample> collect_metrics(const GroupStatus& status) {
 
 std::optional<std::string> check_health(const GroupStatus& status) {
   if (!status.unavailability_reason.empty()) return status.unavailability_reason;
+  if (!status.etcd_fault.empty()) return status.etcd_fault;
   for (const MemberStatus& member : status.members) {
+    if (member.is_unsupported) return describe_unsupported_member(member.name);
     if (member.is_in_sync) continue;
     const bool is_older = member.is_reachable && member.protocol_version < kProtocolVersion;
     return fmt::format("member {} is not in sync{}", member.name,
@@ -61,7 +61,11 @@ std::optional<std::string> check_health(const GroupStatus& status) {
   return std::nullopt;
 }
 
-void warn_of_slow_members(const GroupStatus& status, Health& health) {
+void add_warnings(const GroupStatus& status, Health& health) {
+  if (!status.etcd_error.empty()) {
+    health.warnings.push_back(fmt::format(
+        "a failover needs etcd, which this member cannot reach ({})", status.etcd_error));
+  }
   for (const MemberStatus& member : status.members) {
     if (!member.is_slow) continue;
     health.warnings.push_back(fmt::format(
@@ -95,8 +99,7 @@ void add_replication_admin(AdminService& admin, ReplicaNode& node) {
   admin.add_metrics([&node] { return collect_metrics(node.get_status()); });
   admin.add_health_check([&node] { return check_health(node.get_status()); });
   admin.add_health_check([&node] { return check_disk_space(node.get_status()); });
-  admin.add_health_source(
-      [&node](Health& health) { warn_of_slow_members(node.get_status(), health); });
+  admin.add_health_source([&node](Health& health) { add_warnings(node.get_status(), health); });
 }
 
 }  // namespace rangefs

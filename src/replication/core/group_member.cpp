@@ -18,6 +18,11 @@ bool holds_other_store(const DiskState& disk, const GroupState& state) {
   return !get_data_store_id(disk).empty() && get_data_store_id(disk) != state.store_id;
 }
 
+/// A rebuilt group counts versions from 1, while a member that kept running has the old state.
+bool is_later(const GroupState& state, const GroupState& other) {
+  return std::tie(state.epoch, state.version) > std::tie(other.epoch, other.version);
+}
+
 }  // namespace
 
 GroupMember::GroupMember(GroupMemberOptions options, TimePoint now)
@@ -35,6 +40,7 @@ GroupMember::GroupMember(GroupMemberOptions options, TimePoint now)
 }
 
 GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
+  if (is_process_rolled_back_) return {};
   const GroupTiming& timing = options_.timing;
   if (now - timer_run_time_ > timing.standby_timeout / 2) resume_time_ = now;
   timer_run_time_ = now;
@@ -79,6 +85,7 @@ GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
       effects.etcd_request = EtcdRequest{};
     }
     is_etcd_request_pending_ = effects.etcd_request.has_value();
+    if (is_etcd_request_pending_) state_at_etcd_request_ = state_;
   }
   if (now >= next_heartbeat_time_) effects.heartbeats = make_heartbeats(now);
   return effects;
@@ -93,7 +100,7 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
                       .state = state_,
                       .disk = disk_,
                       .is_primary = primary_.has_value(),
-                      .is_etcd_available = is_etcd_available_,
+                      .is_etcd_available = is_etcd_available_ && etcd_write_refusal_.empty(),
                       .lease_epoch = lease_epoch_,
                       .lease_expiry = lease_expiry_,
                       .released_epoch = own_released_epoch_,
@@ -113,6 +120,7 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
     const auto peer = peers_.find(name);
     heartbeat.recipient = name;
     heartbeat.echo_process_id = peer == peers_.end() ? 0 : peer->second.process_id;
+    heartbeat.echo_sequence = peer == peers_.end() ? 0 : peer->second.sequence;
     heartbeat.echo_time = peer == peers_.end() ? TimePoint{} : peer->second.send_time;
     heartbeat.echo_delay = now - links_[name].receive_time;
     heartbeat.loss_fraction = links_[name].loss.get_fraction();
@@ -132,6 +140,12 @@ void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
       !is_configured(heartbeat.sender)) {
     return;
   }
+  if (heartbeat.echo_process_id == options_.process_id &&
+      heartbeat.echo_sequence > heartbeat_sequence_) {
+    is_process_rolled_back_ = true;
+    primary_.reset();
+  }
+  if (is_process_rolled_back_) return;
   Heartbeat& latest = peers_[heartbeat.sender];
   if (latest.process_id != heartbeat.process_id) {
     next_heartbeat_time_ = now;
@@ -147,13 +161,7 @@ void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
   if (heartbeat.echo_process_id == options_.process_id && !heartbeat.is_primary) {
     non_primary_members_.insert(heartbeat.sender);
   }
-  // An earlier version drops the fields that it does not know. None is set while it is in sync.
-  if (heartbeat.state &&
-      (heartbeat.protocol_version >= options_.protocol_version ||
-       std::ranges::count(heartbeat.state->in_sync,
-                          Replica{heartbeat.sender, heartbeat.disk.disk_id}) > 0)) {
-    adopt_state(*heartbeat.state, now);
-  }
+  if (heartbeat.state) adopt_state(*heartbeat.state, now);
   if (!state_) return;
 
   // Without etcd, all the other members together know every epoch that has served.
@@ -220,24 +228,28 @@ void GroupMember::grant_lease(const Heartbeat& heartbeat, TimePoint now) {
 void GroupMember::receive_etcd_reply(const EtcdReply& reply, TimePoint now) {
   is_etcd_request_pending_ = false;
   etcd_reply_time_ = now;
-  // A key that disappeared allows no change, like an outage.
-  is_etcd_available_ = reply.is_available && (reply.state || !state_);
-  is_state_confirmed_ |= is_etcd_available_;
-  is_etcd_key_missing_ = reply.is_available && !is_etcd_available_;
-  if (!is_etcd_available_ || !reply.state) return;
-  adopt_state(*reply.state, now);
-  // The same version may have come from a member that dropped the fields that it does not know.
-  if (reply.state->epoch == state_->epoch && reply.state->version == state_->version) {
-    state_->min_commit_position = reply.state->min_commit_position;
-    state_->log_protocol_version = reply.state->log_protocol_version;
+  // A key that was deleted or restored from a backup allows no change, like an outage.
+  const std::optional<GroupState>& known = state_at_etcd_request_;
+  if (reply.is_available) {
+    has_etcd_lost_state_ =
+        known && reply.state != known && !(reply.state && is_later(*reply.state, *known));
   }
+  is_etcd_available_ = reply.is_available && !has_etcd_lost_state_ && (reply.state || !state_);
+  is_state_confirmed_ |= is_etcd_available_;
+  if (is_etcd_available_ && reply.state) adopt_state(*reply.state, now);
+}
+
+std::string GroupMember::describe_etcd_fault() const {
+  if (has_etcd_lost_state_) {
+    return "the group's etcd key is missing or outdated, so no failover is possible; stop all "
+           "members, delete the key if it exists, and start all members";
+  }
+  if (etcd_write_refusal_.empty()) return {};
+  return fmt::format("etcd refuses writes, so no failover is possible ({})", etcd_write_refusal_);
 }
 
 void GroupMember::adopt_state(const GroupState& state, TimePoint now) {
-  // A rebuilt group counts versions from 1, while a member that kept running has the old state.
-  if (state_ && std::tie(state.epoch, state.version) <= std::tie(state_->epoch, state_->version)) {
-    return;
-  }
+  if (state_ && !is_later(state, *state_)) return;
   if (!state_ || state.epoch != state_->epoch) {
     primary_.reset();
     verification_target_.reset();
@@ -305,12 +317,13 @@ bool GroupMember::is_state_usable() const {
 
 Role GroupMember::get_role() const {
   if (primary_) return {Role::Kind::kPrimary, state_->epoch, options_.name};
-  if (!is_state_usable() || state_->primary == options_.name) return {};
+  if (is_process_rolled_back_ || !is_state_usable() || state_->primary == options_.name) return {};
   return {Role::Kind::kStandby, state_->epoch, state_->primary};
 }
 
 std::string GroupMember::describe_unavailability(TimePoint now) const {
-  if (!is_state_confirmed_) return "etcd is unavailable";
+  if (!is_state_confirmed_)
+    return has_etcd_lost_state_ ? describe_etcd_fault() : "etcd is unavailable";
   std::vector<std::string> unreachable;
   std::vector<std::string> with_store;
   for (const std::string& name : options_.members) {
@@ -352,9 +365,7 @@ std::string GroupMember::describe_unavailability(TimePoint now) const {
       (has_primary && now - primary_lease_time_ < options_.timing.lease)) {
     return {};
   }
-  if (is_etcd_key_missing_) {
-    return "the group's etcd key is missing; stop all members, and then start them";
-  }
+  if (std::string fault = describe_etcd_fault(); !fault.empty()) return fault;
   for (const std::string& name : options_.members) {
     const Heartbeat* peer = find_reachable_peer(name, now);
     if (name == options_.name ? disk_.lacks_snapshot_space
@@ -378,8 +389,7 @@ std::string GroupMember::describe_unavailability(TimePoint now) const {
   }
   for (const std::string& name : options_.members) {
     const Heartbeat* peer = find_reachable_peer(name, now);
-    if (primary_ && peer != nullptr &&
-        !may_stream_to({name, peer->disk.disk_id}, peer->protocol_version)) {
+    if (primary_ && peer != nullptr && !may_stream_to(peer->protocol_version)) {
       return fmt::format("waiting for a standby; {0} runs an earlier version, so upgrade {0}",
                          name);
     }
@@ -393,18 +403,16 @@ std::string GroupMember::describe_unavailability(TimePoint now) const {
     }
   }
   if (!is_etcd_available_) return "the in-sync set or primary must change, but etcd is unavailable";
-  if (!primary_ && state_->uses_quorum_commit && !unreachable.empty()) {
+  std::vector<std::string> missing;
+  std::ranges::copy_if(unreachable, std::back_inserter(missing), [&](const std::string& name) {
+    return std::ranges::count(state_->in_sync, name, &Replica::name) > 0;
+  });
+  if (!is_disk_verified_ && !missing.empty()) {
     return fmt::format(
-        "waiting for a primary; after quorum commits, it must compare logs with the unreachable "
-        "members: [{}]; start them, with an empty data directory if one has lost its disk",
-        fmt::join(unreachable, ", "));
-  }
-  if (disk_.is_copied && !is_disk_verified_ && !unreachable.empty()) {
-    return fmt::format(
-        "waiting for a primary; this data directory was copied, and may be older than those of the "
-        "unreachable members: [{}]; start them, with an empty data directory if one has lost its "
-        "disk",
-        fmt::join(unreachable, ", "));
+        "waiting for a primary; after a restart, this data directory may be older than those of "
+        "the unreachable in-sync members: [{}]; start them, with an empty data directory if one "
+        "has lost its disk",
+        fmt::join(missing, ", "));
   }
   return fmt::format("{}; unreachable members: [{}]",
                      primary_ ? "waiting for an in-sync standby" : "waiting for a primary",

@@ -71,8 +71,8 @@ struct GroupEffects {
 /// epoch in etcd, but only after the lease that it granted has expired, and the primary needs a
 /// lease from all of them. Clock rates may differ by up to 10%.
 ///
-/// A standby that delays commits leaves the in-sync set. A primary of an earlier version sets
-/// `GroupState::uses_quorum_commit` instead, and its successor must first compare logs.
+/// A standby that delays commits leaves the in-sync set. A member that has restarted may have an
+/// older image of its disk, so it counts in an election only as `is_log_confirmed` says.
 class GroupMember {
  public:
   GroupMember(GroupMemberOptions options, TimePoint now);
@@ -84,6 +84,8 @@ class GroupMember {
 
   void receive_heartbeat(const Heartbeat& heartbeat, TimePoint now);
   void receive_etcd_reply(const EtcdReply& reply, TimePoint now);
+  /// Why etcd answers reads but refuses writes, or empty once it accepts them.
+  void set_etcd_write_refusal(std::string reason) { etcd_write_refusal_ = std::move(reason); }
   /// The driver records each interval of its timer here.
   [[nodiscard]] ProcessLoad& get_process_load() { return load_; }
   /// Likewise for the log stream to or from member `name`.
@@ -109,7 +111,7 @@ class GroupMember {
 
   /// Whether a member of `protocol_version` is certain to understand this primary's log. Streams
   /// for which this has become false must end before the NFS server starts.
-  [[nodiscard]] bool may_stream_to(const Replica& replica, uint32_t protocol_version) const;
+  [[nodiscard]] bool may_stream_to(uint32_t protocol_version) const;
 
   /// The healthy in-sync standby called `name`, or the reason why a switchover is impossible. An
   /// empty `name` selects by lowest protocol version, then free space, then longest log.
@@ -148,7 +150,12 @@ class GroupMember {
 
   [[nodiscard]] const std::optional<GroupState>& get_state() const { return state_; }
   [[nodiscard]] bool is_etcd_available() const { return is_etcd_available_; }
-  [[nodiscard]] bool is_disk_verified() const { return is_disk_verified_; }
+  /// Why etcd, although it answers, allows no change of the state. Empty if it does.
+  [[nodiscard]] std::string describe_etcd_fault() const;
+  /// Whether a peer has received a heartbeat that this process has not sent yet, as after the
+  /// restoration of a virtual machine with its memory. The member is then inactive for good, and
+  /// the process must exit.
+  [[nodiscard]] bool is_process_rolled_back() const { return is_process_rolled_back_; }
   /// Whether a primary may still rely on `GroupMemberOptions::previous_lease`.
   [[nodiscard]] bool has_previous_lease() const { return previous_lease_expiry_.has_value(); }
   /// The latest heartbeat of `name`, or null unless messages currently pass in both directions.
@@ -226,11 +233,7 @@ class GroupMember {
   [[nodiscard]] const Heartbeat* find_longer_log(TimePoint now) const;
   void yield_to_longer_log(TimePoint now);
   [[nodiscard]] std::optional<GroupState> plan_claim(TimePoint now) const;
-  [[nodiscard]] bool is_log_confirmed_by_peer(TimePoint now) const;
-  /// Whether a log that ends at `tail` has every committed entry despite quorum commits, judging by
-  /// the heartbeats that peers have sent since `min_report_time`.
-  [[nodiscard]] bool covers_quorum_commits(LogTail tail, TimePoint min_report_time,
-                                           TimePoint now) const;
+  [[nodiscard]] bool is_log_confirmed(TimePoint now) const;
   [[nodiscard]] bool is_elected() const;
   [[nodiscard]] bool may_promote(TimePoint now) const;
 
@@ -238,7 +241,7 @@ class GroupMember {
   void promote(TimePoint now);
   void release_epoch(const std::string& successor, TimePoint now);
   [[nodiscard]] uint32_t get_protocol_version(const std::string& name) const;
-  [[nodiscard]] bool has_older_standby() const;
+  [[nodiscard]] bool has_older_member(const std::vector<Replica>& replicas) const;
   [[nodiscard]] bool is_disk_behind_standbys(TimePoint now) const;
   [[nodiscard]] bool has_free_space(const std::string& name) const;
   [[nodiscard]] bool needs_handover_for_space(TimePoint now) const;
@@ -248,8 +251,7 @@ class GroupMember {
   [[nodiscard]] std::optional<GroupState> run_primary_timers(TimePoint now);
   [[nodiscard]] uint64_t select_target_position(const std::string& name, TimePoint now) const;
   void detect_slow_members(TimePoint now);
-  [[nodiscard]] bool is_epoch_record_durable() const;
-  [[nodiscard]] Standby* find_or_reset_standby(const Replica& replica, TimePoint now);
+  Standby* find_or_reset_standby(const Replica& replica, TimePoint now);
   [[nodiscard]] const Standby* find_standby(const Replica& replica) const;
   [[nodiscard]] bool is_healthy(const Replica& replica, TimePoint now) const;
   /// The in-sync replicas of the current, the planned and the proposed states.
@@ -280,6 +282,7 @@ class GroupMember {
   /// The disk is known not to be an older image of itself.
   bool is_disk_verified_ = false;
   std::optional<LogTail> verification_target_;
+  bool is_process_rolled_back_ = false;
 
   TimePoint election_not_before_;  ///< This member may not become primary before this time.
   /// Nor claim an epoch before this one. An elected member may have to wait a lease before its
@@ -299,7 +302,9 @@ class GroupMember {
 
   bool is_etcd_request_pending_ = false;
   bool is_etcd_available_ = false;
-  bool is_etcd_key_missing_ = false;  ///< Although this member has a state.
+  std::optional<GroupState> state_at_etcd_request_;
+  bool has_etcd_lost_state_ = false;  ///< The key is missing, or older than that state.
+  std::string etcd_write_refusal_;
   TimePoint etcd_reply_time_ = TimePoint::min();
 
   uint64_t heartbeat_sequence_ = 0;

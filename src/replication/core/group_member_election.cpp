@@ -78,7 +78,7 @@ void GroupMember::yield_to_longer_log(TimePoint now) {
 
 std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
   if (now < election_not_before_ || !is_state_usable() || !is_in_sync(options_.name, disk_) ||
-      !(is_disk_verified_ || is_log_confirmed_by_peer(now))) {
+      !is_log_confirmed(now)) {
     return std::nullopt;
   }
   std::vector<Replica> in_sync = {{options_.name, disk_.disk_id}};
@@ -103,7 +103,6 @@ std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
 
   const LogTail longest_tail = (longest != nullptr ? longest->disk : disk_).tail;
   if (longest_tail.position < state_->min_commit_position) return std::nullopt;
-  if (!covers_quorum_commits(longest_tail, TimePoint::min(), now)) return std::nullopt;
 
   // The claim is made on behalf of the longest log, whose member may be unable to reach etcd.
   GroupState state = *state_;
@@ -111,20 +110,17 @@ std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
   ++state.epoch;
   state.primary = longest != nullptr ? longest->sender : options_.name;
   state.primary_process_id = longest != nullptr ? longest->process_id : options_.process_id;
-  // A set of one would make this disk the only one that can recover the group. After quorum
-  // commits, only a primary can tell which smaller set is complete.
-  if (in_sync.size() >= 2 && !state.uses_quorum_commit) state.in_sync = std::move(in_sync);
+  // A set of one would make this disk the only one that can recover the group.
+  if (in_sync.size() >= 2) state.in_sync = std::move(in_sync);
   return state;
 }
 
 // A restarted process cannot tell whether its disk was restored from an older image. It compares
-// its log with a verified replica, or with a majority of the in-sync set, as they were after the
-// last commit could have happened. A replica that is no longer configured counts as replaced.
-// A majority of only copied directories proves nothing: all may come from one backup.
-bool GroupMember::is_log_confirmed_by_peer(TimePoint now) const {
-  size_t witness_count = 1;
+// its log with a verified replica, or else with the whole in-sync set, as they were after the last
+// commit could have happened. A replica that is no longer configured counts as replaced.
+bool GroupMember::is_log_confirmed(TimePoint now) const {
+  if (is_disk_verified_) return true;
   bool has_verified_witness = false;
-  bool has_original_disk = !disk_.is_copied;
   bool have_all_reported = true;
   for (const Replica& replica : state_->in_sync) {
     if (replica.name == options_.name || !is_configured(replica.name)) continue;
@@ -133,36 +129,10 @@ bool GroupMember::is_log_confirmed_by_peer(TimePoint now) const {
       have_all_reported = false;
     } else if (is_in_sync(replica.name, peer->disk)) {
       if (peer->disk.tail > disk_.tail) return false;
-      ++witness_count;
       has_verified_witness |= peer->is_disk_verified;
-      has_original_disk |= !peer->disk.is_copied;
     }
   }
-  return has_verified_witness || have_all_reported ||
-         (has_original_disk && 2 * witness_count > state_->in_sync.size());
-}
-
-// One replica may lag, and one that is not verified may be an older image of its disk. So any two
-// verified replicas include a complete one, and so do any three.
-bool GroupMember::covers_quorum_commits(LogTail tail, TimePoint min_report_time,
-                                        TimePoint now) const {
-  if (!state_->uses_quorum_commit) return true;
-  size_t witness_count = 1;
-  size_t verified_count = is_disk_verified_ ? 1 : 0;
-  size_t replaced_count = 0;
-  for (const Replica& replica : state_->in_sync) {
-    const Heartbeat* peer = find_reachable_peer(replica.name, now);
-    if (!is_configured(replica.name)) ++replaced_count;
-    if (peer == nullptr || peer->echo_time < min_report_time || !peer->disk.is_ready) continue;
-    if (!is_in_sync(replica.name, peer->disk)) {
-      ++replaced_count;
-    } else if (peer->disk.tail <= tail) {
-      ++witness_count;
-      if (peer->is_disk_verified) ++verified_count;
-    }
-  }
-  return verified_count >= 2 || witness_count >= 3 ||
-         witness_count + replaced_count == state_->in_sync.size();
+  return has_verified_witness || have_all_reported;
 }
 
 bool GroupMember::is_elected() const {
@@ -174,7 +144,8 @@ bool GroupMember::may_promote(TimePoint now) const {
   // A claim can take effect long after it was sent, and a lease may have been granted in between.
   if (primary_ || !is_elected() || now < election_not_before_) return false;
   if (state_->is_single_copy) return true;
-  if (!covers_quorum_commits(disk_.tail, election_not_before_, now)) return false;
+  // Under that lease, an entry can commit that only an earlier process has acknowledged.
+  if (!is_log_confirmed(now)) return false;
   // The epoch record makes every longer log diverge, and an in-sync replica cannot be overwritten.
   // So it is written only once a member that has left the previous epoch is able to follow.
   return std::any_of(options_.members.begin(), options_.members.end(), [&](const auto& name) {

@@ -14,7 +14,7 @@ constexpr Duration kMaxPositionRecordInterval = std::chrono::minutes{10};
 
 bool GroupMember::may_join(const Replica& replica, TimePoint now) const {
   if (!is_etcd_available_ || !is_healthy(replica, now)) return false;
-  if (!may_stream_to(replica, get_protocol_version(replica.name))) return false;
+  if (!may_stream_to(get_protocol_version(replica.name))) return false;
   const std::optional<GroupState>& planned_state = primary_->planned_state;
   if (planned_state && std::ranges::count(planned_state->in_sync, replica) > 0) return true;
   const Standby& standby = *find_standby(replica);
@@ -43,7 +43,7 @@ std::vector<Replica> GroupMember::select_in_sync_set(TimePoint now) const {
       in_sync.push_back(std::move(replica));
     }
   }
-  if (in_sync.size() < 2 && !is_established() && !state_->uses_quorum_commit) {
+  if (in_sync.size() < 2 && !is_established()) {
     // If no in-sync standby can follow, one keeps its copy so that the others may be overwritten.
     const auto kept = std::ranges::find_if(current, [&](const Replica& replica) {
       const Heartbeat* peer = find_reachable_peer(replica.name, now);
@@ -58,9 +58,7 @@ std::vector<Replica> GroupMember::select_in_sync_set(TimePoint now) const {
 bool GroupMember::may_propose(const GroupState& state) const {
   const uint64_t required_position = std::max(primary_->commit_position, *primary_->epoch_start);
   return std::ranges::all_of(state.in_sync, [&](const Replica& replica) {
-    if (!state_->uses_quorum_commit && std::ranges::count(state_->in_sync, replica) > 0)
-      return true;
-    if (replica.name == options_.name) return is_epoch_record_durable();
+    if (std::ranges::count(state_->in_sync, replica) > 0) return true;
     const Standby* standby = find_standby(replica);
     return standby != nullptr && standby->acknowledged_position >= required_position;
   });
@@ -70,8 +68,8 @@ std::optional<GroupState> GroupMember::plan_in_sync_change(TimePoint now) {
   GroupState state = *state_;
   state.in_sync = select_in_sync_set(now);
   state.is_single_copy &= state.in_sync.size() < 2;
-  state.uses_quorum_commit = false;
-  if (is_established() && !has_older_standby()) {
+  if (is_established() && !has_older_member(list_participants()) &&
+      !has_older_member(state.in_sync)) {
     state.log_protocol_version = std::max(state.log_protocol_version, options_.protocol_version);
   }
   Duration& interval = primary_->position_record_interval;

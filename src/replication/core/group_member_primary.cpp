@@ -16,11 +16,7 @@ void GroupMember::promote(TimePoint now) {
                            .free_space_time = now,
                            .commit_time = now});
   for (const Replica& replica : state_->in_sync) {
-    if (replica.name == options_.name) continue;
-    // Such a replica leaves at once. Without quorum commits, the claim has already omitted it.
-    const Heartbeat* peer = find_reachable_peer(replica.name, now);
-    find_or_reset_standby(replica, now)->has_stream_failed =
-        state_->uses_quorum_commit && (peer == nullptr || !peer->disk.is_ready);
+    if (replica.name != options_.name) find_or_reset_standby(replica, now);
   }
   for (const auto& [name, peer] : peers_) {
     if (std::ranges::count(peer.slow_members, name) > 0) {
@@ -35,35 +31,21 @@ bool GroupMember::may_overwrite(const Replica& replica) const {
   if (!primary_) return false;
   // In these cases an in-sync replica keeps its copy until the snapshot is complete: see
   // `must_keep_store`. In a group of two, no third member can ever take its place.
-  if (is_established() || options_.members.size() == 2 ||
-      std::ranges::count(state_->in_sync, replica) == 0) {
-    return true;
-  }
-  // After quorum commits the set cannot shrink until a standby follows. This log and the longest
-  // other one are complete, so a shorter one is not needed.
-  const Heartbeat* peer = find_reachable_peer(replica.name, timer_run_time_);
-  return state_->uses_quorum_commit && is_epoch_record_durable() && peer != nullptr &&
-         std::ranges::any_of(state_->in_sync, [&](const Replica& other) {
-           const Heartbeat* other_peer = find_reachable_peer(other.name, timer_run_time_);
-           return other_peer != nullptr && is_in_sync(other.name, other_peer->disk) &&
-                  std::tie(other_peer->disk.durable_position, other.name) >
-                      std::tie(peer->disk.durable_position, replica.name);
-         });
+  return is_established() || options_.members.size() == 2 ||
+         std::ranges::count(state_->in_sync, replica) == 0;
 }
 
-bool GroupMember::is_epoch_record_durable() const {
-  return primary_->epoch_start && disk_.durable_position >= *primary_->epoch_start;
-}
-
-bool GroupMember::may_stream_to(const Replica& replica, uint32_t protocol_version) const {
+bool GroupMember::may_stream_to(uint32_t protocol_version) const {
   return protocol_version >= options_.protocol_version ||
-         (primary_ && protocol_version >= state_->log_protocol_version &&
-          std::count(state_->in_sync.begin(), state_->in_sync.end(), replica) > 0);
+         (primary_ && protocol_version >= state_->log_protocol_version);
 }
 
 tl::expected<std::string, std::string> GroupMember::find_successor(const std::string& name,
                                                                    TimePoint now) const {
   if (!primary_) return tl::make_unexpected(fmt::format("{} is not the primary", options_.name));
+  if (std::string fault = describe_etcd_fault(); !fault.empty()) {
+    return tl::make_unexpected(std::move(fault));
+  }
   const auto get_rank = [&](const Replica& replica) {
     return std::tuple{-int64_t{get_protocol_version(replica.name)}, has_free_space(replica.name),
                       find_standby(replica)->acknowledged_position};
@@ -91,8 +73,8 @@ uint32_t GroupMember::get_protocol_version(const std::string& name) const {
   return peer != peers_.end() ? peer->second.protocol_version : options_.protocol_version;
 }
 
-bool GroupMember::has_older_standby() const {
-  return std::ranges::any_of(list_participants(), [&](const Replica& replica) {
+bool GroupMember::has_older_member(const std::vector<Replica>& replicas) const {
+  return std::ranges::any_of(replicas, [&](const Replica& replica) {
     return get_protocol_version(replica.name) < options_.protocol_version;
   });
 }
@@ -154,9 +136,10 @@ std::optional<std::string> GroupMember::plan_handover(TimePoint now) const {
       now - std::max(primary_->commit_time, resume_time_) > 3 * timing.lease;
   const bool needs_etcd =
       !is_etcd_available_ && (now - primary_->serving_time > timing.lease || are_commits_stalled);
-  const bool is_too_new = is_established() && !primary_->may_serve && has_older_standby();
-  if (!is_disk_stalled && !needs_etcd && !is_too_new && !needs_handover_for_space(now) &&
-      now < primary_->handover_deadline) {
+  const bool exceeds_standby_version =
+      is_established() && !primary_->may_serve && has_older_member(list_participants());
+  if (!is_disk_stalled && !needs_etcd && !exceeds_standby_version &&
+      !needs_handover_for_space(now) && now < primary_->handover_deadline) {
     return std::nullopt;
   }
   auto successor = find_successor(primary_->requested_successor, now);
@@ -236,7 +219,7 @@ void GroupMember::detect_slow_members(TimePoint now) {
          peer != nullptr ? peer->stall_fraction : 1,
          std::max(links_[name].loss.get_fraction(), peer != nullptr ? peer->loss_fraction : 1)});
   }
-  primary_->detector.judge_members(samples, disk_, load_, now);
+  primary_->detector.classify_members(samples, disk_, load_, now);
   if (!primary_->detector.is_primary_slow() || !primary_->planned_successor.empty()) return;
   if (auto successor = find_successor({}, now)) {
     primary_->planned_successor = std::move(*successor);
@@ -322,14 +305,14 @@ std::pair<uint64_t, TimePoint> GroupMember::get_standby_minimum() const {
 void GroupMember::advance_commit_position(TimePoint now) {
   const auto [position, lease_expiry] = get_standby_minimum();
   // Entries of earlier epochs commit only with the epoch record, which orders this log after the
-  // logs of all earlier primaries. `is_log_confirmed_by_peer` relies on commits happening under the
+  // logs of all earlier primaries. `is_log_confirmed` relies on commits happening under the
   // lease.
   if (primary_->epoch_start && position >= *primary_->epoch_start && now < lease_expiry) {
     if (position > primary_->commit_position) primary_->commit_time = now;
     primary_->commit_position = std::max(primary_->commit_position, position);
     if (!primary_->may_serve) {
-      primary_->may_serve =
-          state_->log_protocol_version >= options_.protocol_version && !has_older_standby();
+      primary_->may_serve = state_->log_protocol_version >= options_.protocol_version &&
+                            !has_older_member(list_participants());
     }
   }
 }
@@ -343,7 +326,7 @@ void GroupMember::record_acknowledgement(Epoch epoch, const Replica& replica, ui
   if (!primary_ || state_->epoch != epoch) return;
   Standby* standby = find_or_reset_standby(replica, now);
   if (position > standby->acknowledged_position &&
-      primary_->detector.is_absorbing_bulk_writes(replica.name)) {
+      primary_->detector.has_bulk_write_lag(replica.name)) {
     standby->bulk_write_time = now;
   }
   standby->acknowledged_position = position;

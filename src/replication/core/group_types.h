@@ -34,15 +34,11 @@ struct GroupState {
   std::string primary;
   uint64_t primary_process_id = 0;  ///< A restarted primary needs a new epoch.
   std::string store_id;
-  /// Every replica listed here, the primary included, holds every committed entry, except that one
-  /// may lag if `uses_quorum_commit`.
+  /// Every replica listed here, the primary included, holds every committed entry.
   std::vector<Replica> in_sync;
   /// The group began with the data of a single server, and no standby has joined yet. The primary
   /// serves alone meanwhile: its data has never had a second copy.
   bool is_single_copy = false;
-  /// A primary of protocol version 4 or earlier has committed without the slowest standby.
-  /// `in_sync` then has at least three replicas. This version only clears the flag.
-  bool uses_quorum_commit = false;
   /// A lower bound of the commit position. A log that ends before it is an older disk image.
   uint64_t min_commit_position = 0;
   /// The log may have entries of this version. A primary raises it before it serves.
@@ -65,8 +61,6 @@ struct DiskState {
   /// The store does not open, and counts as empty. Its files may still be the last copy.
   bool is_damaged = false;
   std::string damaged_store_id;  ///< Empty if unknown. Not in heartbeats.
-  /// The files were copied into place, and have not been verified since. They may be a backup.
-  bool is_copied = false;
   /// A snapshot does not fit beside this store, which no third member can replace meanwhile.
   bool lacks_snapshot_space = false;
   /// What this process has passed to its log streams as primary; not in heartbeats. The position
@@ -93,13 +87,14 @@ struct Heartbeat {
   uint64_t process_id = 0;
   uint64_t sequence = 0;
   TimePoint send_time;  ///< On the sender's clock.
-  /// `process_id` and `send_time` of the latest heartbeat from the recipient.
+  /// `process_id`, `sequence` and `send_time` of the latest heartbeat from the recipient.
   uint64_t echo_process_id = 0;
+  uint64_t echo_sequence = 0;
   TimePoint echo_time;
   std::optional<GroupState> state;
   DiskState disk;
-  bool is_primary = false;  ///< Of `state->epoch`.
-  bool is_etcd_available = false;
+  bool is_primary = false;         ///< Of `state->epoch`.
+  bool is_etcd_available = false;  ///< The sender can change the state in etcd.
   /// The sender will not become primary before `lease_expiry`, on the clock of the primary of
   /// `lease_epoch`.
   Epoch lease_epoch = 0;
@@ -118,8 +113,7 @@ struct Heartbeat {
   /// was slow, itself.
   std::vector<std::string> slow_members;
   bool is_disk_verified = false;  ///< The disk is known not to be an older image of itself.
-  /// The sender may reply to clients at `send_time`. Absent before protocol version 5.
-  bool holds_lease = true;
+  bool holds_lease = false;       ///< The sender may reply to clients at `send_time`.
 };
 
 /// A linearizable read if `desired` is absent. Otherwise a compare-and-swap, in which an absent

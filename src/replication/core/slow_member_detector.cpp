@@ -42,7 +42,7 @@ constexpr Duration kTrialDuration = 5s;
 /// If the role has come back through handovers, bursts of load are passing it around.
 constexpr Duration kRepeatedTrialDuration = 600s;
 
-bool stands_out(double fraction, double minimum, double other_fraction) {
+bool is_outlier(double fraction, double minimum, double other_fraction) {
   return fraction > std::max(minimum, kMinFractionRatio * other_fraction);
 }
 
@@ -58,7 +58,7 @@ void ProcessLoad::add_interval(Duration elapsed, Duration cpu_time, Duration tim
   usual_core_count_.add_sample(core_count, weight);
 }
 
-bool ProcessLoad::has_surged() const {
+bool ProcessLoad::exceeds_baseline() const {
   return recent_core_count_.value >
          std::max(kMinSurgeCoreCount, kMinSurgeFactor * usual_core_count_.value);
 }
@@ -112,9 +112,9 @@ bool SlowMemberDetector::is_late(uint64_t Progress::*field, uint64_t position,
                         Duration{static_cast<int64_t>(latency_nanoseconds_.value)});
 }
 
-void SlowMemberDetector::judge_members(std::span<const StandbySample> standbys,
-                                       const DiskState& disk, const ProcessLoad& load,
-                                       TimePoint now) {
+void SlowMemberDetector::classify_members(std::span<const StandbySample> standbys,
+                                          const DiskState& disk, const ProcessLoad& load,
+                                          TimePoint now) {
   const Duration elapsed = std::min(now - std::exchange(judgment_time_, now), kMaxSampleDuration);
   Progress& progress = open_history_entry(now);
   progress.sent = std::max(progress.sent, disk.sent_position.value_or(disk.tail.position));
@@ -125,13 +125,13 @@ void SlowMemberDetector::judge_members(std::span<const StandbySample> standbys,
   usual_byte_rate_.add_count(disk.sent_byte_count, elapsed);
   const Duration latency = get_lag(&Progress::sent, progress.on_half_of_standbys, now);
   latency_nanoseconds_.add_sample(static_cast<double>(latency.count()), elapsed);
-  judge_primary(standbys, disk.durable_position, load, elapsed, now);
-  for (const StandbySample& standby : standbys) judge_standby(standby, standbys, elapsed, now);
+  classify_primary(standbys, disk.durable_position, load, elapsed, now);
+  for (const StandbySample& standby : standbys) classify_standby(standby, standbys, elapsed, now);
 }
 
-void SlowMemberDetector::judge_standby(const StandbySample& standby,
-                                       std::span<const StandbySample> standbys, Duration elapsed,
-                                       TimePoint now) {
+void SlowMemberDetector::classify_standby(const StandbySample& standby,
+                                          std::span<const StandbySample> standbys, Duration elapsed,
+                                          TimePoint now) {
   StandbyRecord& record = standbys_[standby.name];
   // Only within one epoch does the difference of two positions count entries.
   record.entry_rate.add_count(standby.is_in_sync ? standby.acknowledged_position : 0, elapsed);
@@ -140,29 +140,30 @@ void SlowMemberDetector::judge_standby(const StandbySample& standby,
     record = {.entry_rate = record.entry_rate};
     return;
   }
-  if (is_absorbing_bulk_writes(standby.name)) return;
+  if (has_bulk_write_lag(standby.name)) return;
 
   bool is_behind = is_late(&Progress::on_half_of_standbys, standby.acknowledged_position, now);
   double other_fraction = 1;
   for (const StandbySample& other : standbys) {
     if (&other == &standby) continue;
-    is_behind |= stands_out(standby.loss_fraction, kSlowLossFraction, other.loss_fraction) ||
+    is_behind |= is_outlier(standby.loss_fraction, kSlowLossFraction, other.loss_fraction) ||
                  is_much_longer(standby.round_trip, other.round_trip);
     other_fraction = std::min(other_fraction, standbys_[other.name].late_fraction.value);
   }
   record.late_fraction.add_sample(is_behind ? 1 : 0, elapsed);
   const double hysteresis_factor = record.is_slow ? 2 : 1;
-  const bool is_outlier = stands_out(hysteresis_factor * record.late_fraction.value,
-                                     kSlowStandbyFraction, other_fraction);
+  const bool is_late_outlier = is_outlier(hysteresis_factor * record.late_fraction.value,
+                                          kSlowStandbyFraction, other_fraction);
   // A slow primary feeds its standbys unevenly.
   record.outlier_duration =
-      is_outlier && !is_primary_suspect_ ? record.outlier_duration + elapsed : Duration{};
-  record.is_slow = is_outlier && (record.is_slow || record.outlier_duration >= kMinOutlierDuration);
+      is_late_outlier && !is_primary_suspect_ ? record.outlier_duration + elapsed : Duration{};
+  record.is_slow =
+      is_late_outlier && (record.is_slow || record.outlier_duration >= kMinOutlierDuration);
 }
 
-void SlowMemberDetector::judge_primary(std::span<const StandbySample> standbys,
-                                       uint64_t durable_position, const ProcessLoad& load,
-                                       Duration elapsed, TimePoint now) {
+void SlowMemberDetector::classify_primary(std::span<const StandbySample> standbys,
+                                          uint64_t durable_position, const ProcessLoad& load,
+                                          Duration elapsed, TimePoint now) {
   const auto holds_for_two_standbys = [&](const auto& predicate) {
     return std::ranges::count_if(standbys, [&](const StandbySample& standby) {
              return standby.is_healthy && predicate(standby);
@@ -170,7 +171,7 @@ void SlowMemberDetector::judge_primary(std::span<const StandbySample> standbys,
   };
   const auto is_stalled_beyond = [&](double fraction) {
     return holds_for_two_standbys([&](const StandbySample& standby) {
-      return stands_out(load.get_stall_fraction(), fraction, standby.stall_fraction);
+      return is_outlier(load.get_stall_fraction(), fraction, standby.stall_fraction);
     });
   };
   // Readers would saturate the link of any successor too.
@@ -188,7 +189,7 @@ void SlowMemberDetector::judge_primary(std::span<const StandbySample> standbys,
       std::max(kMinSurgeBytesPerSecond, kMinSurgeFactor * baseline_reply_byte_rate_.value);
   const bool is_behind = is_late(&Progress::on_two_standbys, durable_position, now) ||
                          (is_network_late && !has_bulk_reads && !has_read_surge);
-  const bool is_loaded = has_large_entries() || has_write_surge() || load.has_surged();
+  const bool is_loaded = has_large_entries() || has_write_surge() || load.exceeds_baseline();
   primary_late_fraction_.add_sample(is_behind && !is_loaded ? 1 : 0, elapsed);
   is_primary_suspect_ = is_behind || primary_late_fraction_.value > kSlowStandbyFraction ||
                         is_stalled_beyond(kSlowStandbyFraction);
@@ -223,7 +224,7 @@ bool SlowMemberDetector::has_write_surge() const {
          std::max(kMinSurgeBytesPerSecond, kMinSurgeFactor * usual_byte_rate_.average.value);
 }
 
-bool SlowMemberDetector::is_absorbing_bulk_writes(const std::string& name) const {
+bool SlowMemberDetector::has_bulk_write_lag(const std::string& name) const {
   const auto entry = standbys_.find(name);
   return has_large_entries() && sent_byte_rate_.average.value > kMinBulkBytesPerSecond &&
          entry != standbys_.end() &&

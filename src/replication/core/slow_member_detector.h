@@ -23,7 +23,7 @@ class ProcessLoad {
   /// The fraction of recent time in which a thread that was due did not run.
   [[nodiscard]] double get_stall_fraction() const { return stall_fraction_.value; }
   /// Whether the process has recently become much busier, which explains any slowness.
-  [[nodiscard]] bool has_surged() const;
+  [[nodiscard]] bool exceeds_baseline() const;
 
  private:
   Duration min_stall_duration_;
@@ -64,8 +64,8 @@ class SlowMemberDetector {
   /// Records how far the standbys are. Call it for each acknowledgement.
   void record_positions(std::span<uint64_t> acknowledged_positions, TimePoint now);
   /// Judges the time since the previous call. `disk` and `load` are those of the primary.
-  void judge_members(std::span<const StandbySample> standbys, const DiskState& disk,
-                     const ProcessLoad& load, TimePoint now);
+  void classify_members(std::span<const StandbySample> standbys, const DiskState& disk,
+                        const ProcessLoad& load, TimePoint now);
   /// `name` was the previous primary, and handed over because it was slow. This member last did so
   /// at `own_handover_time`.
   void record_slow_predecessor(const std::string& name, TimePoint own_handover_time, TimePoint now);
@@ -74,7 +74,7 @@ class SlowMemberDetector {
   [[nodiscard]] bool is_standby_slow(const std::string& name) const;
   /// Whether large writes are streaming, and the standby stores them at least half as fast as they
   /// are logged. The whole queue then forms at the slowest standby, however small the difference.
-  [[nodiscard]] bool is_absorbing_bulk_writes(const std::string& name) const;
+  [[nodiscard]] bool has_bulk_write_lag(const std::string& name) const;
   /// Whether this primary's disk, network or CPU is much slower than those of two standbys.
   [[nodiscard]] bool is_primary_slow() const { return is_primary_slow_; }
 
@@ -101,10 +101,10 @@ class SlowMemberDetector {
   [[nodiscard]] bool has_large_entries() const;
   [[nodiscard]] bool has_write_surge() const;
   Progress& open_history_entry(TimePoint now);
-  void judge_standby(const StandbySample& standby, std::span<const StandbySample> standbys,
-                     Duration elapsed, TimePoint now);
-  void judge_primary(std::span<const StandbySample> standbys, uint64_t durable_position,
-                     const ProcessLoad& load, Duration elapsed, TimePoint now);
+  void classify_standby(const StandbySample& standby, std::span<const StandbySample> standbys,
+                        Duration elapsed, TimePoint now);
+  void classify_primary(std::span<const StandbySample> standbys, uint64_t durable_position,
+                        const ProcessLoad& load, Duration elapsed, TimePoint now);
 
   Duration tolerance_;
   TimePoint judgment_time_;

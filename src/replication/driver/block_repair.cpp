@@ -16,7 +16,7 @@ IoResult<std::string> RepairClient::fetch_repair_data(std::string_view request) 
                         std::mem_fn(&MemberStatus::is_in_sync));
   std::vector<std::string> failures;
   for (const MemberStatus& member : status.members) {
-    if (member.name == status.node || member.protocol_version < kRepairProtocolVersion) continue;
+    if (member.name == status.node || !member.is_reachable) continue;
     NetResult<std::string> data = ask_member(member.name, request);
     if (data) return std::move(*data);
     failures.push_back(fmt::format("{}: {}", member.name, data.error().message));

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ctime>
 
+#include "base/periodic_thread.h"
 #include "replication/membership/group_state_client.h"
 
 namespace rangefs {
@@ -34,7 +35,8 @@ Coordinator::Coordinator(const GroupConfig& config, std::string name, const Repl
     : config_(config),
       name_(std::move(name)),
       disk_(disk),
-      member_(make_member_options(config, name_, previous_lease), BootClock::now()) {
+      member_(make_member_options(config, name_, previous_lease), BootClock::now()),
+      etcd_probe_client_(config.etcd, config.timing.standby_timeout) {
   const DiskState state = disk_.get_state();
   member_list_ = {false, state.store_id, state.tail.epoch, config_.list_nfs_addresses()};
 }
@@ -46,6 +48,20 @@ void Coordinator::start(PeerNetwork& network) {
         [this, &endpoint](const std::stop_token& token) { run_etcd_requests(token, endpoint); });
   }
   timer_thread_ = std::jthread(std::bind_front(&Coordinator::run_timer_thread, this));
+  etcd_probe_thread_ = start_periodic_thread([this] {
+    probe_etcd_writes();
+    return 2 * config_.timing.lease;
+  });
+}
+
+// A probe waits for etcd's disk, so its timeout is no sign of an outage.
+void Coordinator::probe_etcd_writes() {
+  const std::lock_guard lock(etcd_probe_mutex_);
+  const auto result = etcd_probe_client_.probe_write(config_.get_state_key());
+  if (!result && !EtcdClient::is_persistent_error(result.error())) return;
+  update_member([&](GroupMember& member, TimePoint) {
+    member.set_etcd_write_refusal(result ? "" : result.error());
+  });
 }
 
 void Coordinator::run_timer_thread(const std::stop_token& stop_token) {
@@ -79,6 +95,7 @@ void Coordinator::watch_stream(const std::string& member, const std::shared_ptr<
 void Coordinator::stop() {
   update_member([&](GroupMember&, TimePoint) { network_ = nullptr; });
   for (std::jthread& thread : etcd_threads_) thread.request_stop();
+  etcd_probe_thread_ = {};
   etcd_threads_.clear();
   timer_thread_ = {};
 }
@@ -117,9 +134,15 @@ void Coordinator::update_member(Action action) {
 
 void Coordinator::receive_heartbeat(const Heartbeat& heartbeat) {
   update_member([&](GroupMember& member, TimePoint now) {
+    unsupported_members_.erase(heartbeat.sender);
     member.receive_heartbeat(heartbeat, now);
     adopt_member_list(heartbeat);
   });
+}
+
+void Coordinator::record_unsupported_member(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  unsupported_members_.insert(name);
 }
 
 // A primary reads its configuration only when it starts, so an epoch has one list.
@@ -186,6 +209,9 @@ std::string Coordinator::describe_etcd_errors() const {
 
 std::string Coordinator::describe_unavailability(TimePoint now) const {
   std::string reason = member_.describe_unavailability(now);
+  if (!reason.empty() && !unsupported_members_.empty()) {
+    return describe_unsupported_member(*unsupported_members_.begin());
+  }
   const std::string errors = describe_etcd_errors();
   if (!reason.empty() && !errors.empty()) reason += fmt::format(" ({})", errors);
   return reason;
@@ -193,14 +219,12 @@ std::string Coordinator::describe_unavailability(TimePoint now) const {
 
 void Coordinator::log_changes(TimePoint now) {
   if (const auto& state = member_.get_state();
-      state && (state->epoch != logged_state_.epoch || state->in_sync != logged_state_.in_sync ||
-                state->uses_quorum_commit != logged_state_.uses_quorum_commit)) {
+      state && (state->epoch != logged_state_.epoch || state->in_sync != logged_state_.in_sync)) {
     logged_state_ = *state;
     std::vector<std::string> names;
     for (const Replica& replica : state->in_sync) names.push_back(replica.name);
-    spdlog::info("group {}: epoch {}, primary {}, in sync: {}{}", config_.name, state->epoch,
-                 state->primary, fmt::join(names, ", "),
-                 state->uses_quorum_commit ? "; quorum commit" : "");
+    spdlog::info("group {}: epoch {}, primary {}, in sync: {}", config_.name, state->epoch,
+                 state->primary, fmt::join(names, ", "));
   }
   if (now < unavailability_log_time_) return;
   unavailability_log_time_ = now + config_.timing.lease;
@@ -324,15 +348,16 @@ GroupStatus Coordinator::get_status() {
   const TimePoint now = BootClock::now();
   const GroupState state = member_.get_state().value_or(GroupState{});
   const DiskState own_disk = disk_.get_state();
-  GroupStatus status{.group = config_.name,
-                     .node = name_,
-                     .epoch = state.epoch,
-                     .primary = state.primary,
-                     .is_serving = may_reply(state.epoch),
-                     .uses_quorum_commit = state.uses_quorum_commit,
-                     .is_etcd_available = member_.is_etcd_available(),
-                     .etcd_error = describe_etcd_errors(),
-                     .unavailability_reason = describe_unavailability(now)};
+  GroupStatus status{
+      .group = config_.name,
+      .node = name_,
+      .epoch = state.epoch,
+      .primary = state.primary,
+      .is_serving = may_reply(state.epoch),
+      .is_etcd_available = member_.is_etcd_available() && member_.describe_etcd_fault().empty(),
+      .etcd_error = describe_etcd_errors(),
+      .etcd_fault = member_.describe_etcd_fault(),
+      .unavailability_reason = describe_unavailability(now)};
   const std::vector<std::string> slow_names = member_.list_slow_standbys(now);
   for (const MemberConfig& config : config_.members) {
     const Heartbeat* peer = member_.find_reachable_peer(config.name, now);
@@ -349,7 +374,8 @@ GroupStatus Coordinator::get_status() {
                               config.name == name_ ? kProtocolVersion
                               : peer               ? peer->protocol_version
                                                    : 0,
-                              disk != nullptr && std::ranges::count(slow_names, config.name) > 0});
+                              disk != nullptr && std::ranges::count(slow_names, config.name) > 0,
+                              unsupported_members_.contains(config.name)});
   }
   return status;
 }

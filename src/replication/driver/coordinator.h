@@ -23,6 +23,7 @@ struct MemberStatus {
   bool is_out_of_space = false;
   uint32_t protocol_version = 0;  ///< 0 if the member is unreachable.
   bool is_slow = false;
+  bool is_unsupported = false;  ///< It is refused because of its version.
 };
 
 /// The group as one member sees it.
@@ -32,9 +33,9 @@ struct GroupStatus {
   Epoch epoch = 0;
   std::string primary;
   bool is_serving = false;
-  bool uses_quorum_commit = false;
   bool is_etcd_available = false;
   std::string etcd_error;             ///< Why the last request failed, or empty.
+  std::string etcd_fault;             ///< See GroupMember::describe_etcd_fault.
   std::string unavailability_reason;  ///< See GroupMember::describe_unavailability.
   std::vector<MemberStatus> members;
 };
@@ -56,6 +57,10 @@ class Coordinator {
   /// Runs `action` under the mutex, then the member's timers and effects.
   void update_member(Action action);
   void receive_heartbeat(const Heartbeat& heartbeat);
+  /// Member `name` has connected with a version below `kMinPeerProtocolVersion`.
+  void record_unsupported_member(const std::string& name);
+  /// Tells the member whether etcd accepts writes. Blocks until etcd answers or times out.
+  void probe_etcd_writes();
   /// The commit path: runs no timers.
   void record_acknowledgement(Epoch epoch, const Replica& replica, LogPosition position);
   /// Samples the packet loss of `channel`, the log stream to or from `member`, while it exists.
@@ -130,6 +135,7 @@ class Coordinator {
   std::shared_ptr<PendingRequest> etcd_request_;    ///< Null once it is answered.
   std::map<std::string, std::string> etcd_errors_;  ///< By endpoint; empty after a success.
   std::map<std::string, std::string> catch_up_;
+  std::set<std::string> unsupported_members_;
   MemberList member_list_;
   std::map<std::string, std::weak_ptr<Channel>> streams_;
   TimePoint next_catch_up_log_time_;
@@ -143,7 +149,11 @@ class Coordinator {
   size_t unavailability_sample_count_ = 0;
   TimePoint unavailability_log_time_;
 
+  std::mutex etcd_probe_mutex_;  ///< Held during a request, unlike `mutex_`.
+  EtcdClient etcd_probe_client_;
+
   std::jthread timer_thread_;
+  std::jthread etcd_probe_thread_;
   std::vector<std::jthread> etcd_threads_;
 };
 

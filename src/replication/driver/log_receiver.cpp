@@ -66,7 +66,7 @@ NetResult<std::optional<LogPosition>> receive_log(const LogReceiver& receiver, H
     if (message->type == PeerMessageType::kRewind && reader(position)) return position;
     const auto batch = stream.complete_batch(*message, timeout);
     RANGEFS_RETURN_IF_ERROR(batch);
-    if (!connector.joinable() && batch->stream_id != 0) {
+    if (!connector.joinable()) {
       receiver.disk.set_lacks_snapshot_space(false);
       hello.stream_id = batch->stream_id;
       connector =
@@ -93,18 +93,17 @@ NetResult<std::optional<LogPosition>> receive_log(const LogReceiver& receiver, H
 
 NetResult<void> receive_snapshot(const LogReceiver& receiver, const std::string& primary,
                                  Channel& channel, bool needs_full_copy) {
-  uint32_t primary_version = 0;
+  bool is_primary_reachable = false;
   bool keeps_store = false;
   receiver.coordinator.update_member([&](GroupMember& member, TimePoint now) {
-    const Heartbeat* heartbeat = member.find_reachable_peer(primary, now);
-    if (heartbeat != nullptr) primary_version = heartbeat->protocol_version;
+    is_primary_reachable = member.find_reachable_peer(primary, now) != nullptr;
   });
   // The previous call has given the member the current state of the disk.
   receiver.coordinator.update_member(
       [&](GroupMember& member, TimePoint now) { keeps_store = member.must_keep_store(now); });
   // After an interruption, such a copy can still take over.
   const bool keeps_identity = keeps_store && receiver.disk.get_store() != nullptr;
-  if (primary_version == 0) return make_net_error(EAGAIN, "its heartbeats do not arrive");
+  if (!is_primary_reachable) return make_net_error(EAGAIN, "its heartbeats do not arrive");
   const auto convert_error = [](const IoError& error) {
     return NetError{error.kind == IoErrorKind::kNoSpace ? ENOSPC : EIO, error.message};
   };
@@ -112,11 +111,8 @@ NetResult<void> receive_snapshot(const LogReceiver& receiver, const std::string&
       receiver.disk.create_installer(needs_full_copy && !keeps_store).map_error(convert_error);
   RANGEFS_RETURN_IF_ERROR(installer);
   if (keeps_store) (*installer)->keep_previous_store();
-  // Version 1 cannot read the manifest. Without one it sends every file.
-  const std::string_view manifest =
-      primary_version > 1 ? std::string_view{(*installer)->get_manifest()} : std::string_view{};
-  RANGEFS_RETURN_IF_ERROR(
-      channel.send_message(PeerMessageType::kSnapshotRequest, manifest, kTransferTimeout));
+  RANGEFS_RETURN_IF_ERROR(channel.send_message(PeerMessageType::kSnapshotRequest,
+                                               (*installer)->get_manifest(), kTransferTimeout));
   for (bool is_first_chunk = true;; is_first_chunk = false) {
     const auto chunk =
         channel.receive_value<SnapshotMessage>(PeerMessageType::kSnapshotChunk, kTransferTimeout);

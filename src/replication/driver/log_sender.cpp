@@ -124,7 +124,7 @@ void LogSender::serve_standby(const std::shared_ptr<Channel>& channel, const Hel
   coordinator_.watch_stream(name, channel);
   // A member of an earlier version retries until it is upgraded. `health` reports it.
   const bool may_stream = coordinator_.wait_until({}, {}, [&](const GroupMember& member) {
-    return member.may_stream_to(hello.sender, hello.protocol_version);
+    return member.may_stream_to(hello.protocol_version);
   });
   if (const auto result = may_stream ? answer_requests(*subscriber) : NetResult<void>{}; !result) {
     spdlog::info("the stream to {} ended: {}", name, result.error().message);
@@ -175,9 +175,6 @@ NetResult<void> LogSender::answer_requests(Subscriber& subscriber) {
 }
 
 NetResult<void> LogSender::send_snapshot(Subscriber& subscriber, std::string_view manifest) {
-  if (subscriber.protocol_version < kProtocolVersion) {
-    return make_net_error(ENOTSUP, "it needs a snapshot, but runs an earlier version");
-  }
   const auto reader = store_.create_snapshot(manifest);
   if (!reader) return convert_error(reader.error());
   while (true) {

@@ -6,16 +6,9 @@
 
 #include "net/socket.h"
 #include "replication/driver/log_receiver.h"
-#include "storage/schema/unknown_clients.h"
 
 namespace rangefs {
 namespace {
-
-void wait_for_stop(const std::stop_token& stop_token) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait(lock, stop_token, [] { return false; });
-}
 
 Endpoint select_listen_address(const GroupConfig& config, const MemberConfig& member) {
   if (member.has_listen_key) return member.listen_address;
@@ -73,6 +66,8 @@ void ReplicaNode::run() {
                format_endpoint(get_local_endpoint(listener_.get())));
   PeerNetwork::Handlers handlers;
   handlers.receive_heartbeat = std::bind_front(&Coordinator::receive_heartbeat, coordinator_.get());
+  handlers.record_unsupported_member =
+      std::bind_front(&Coordinator::record_unsupported_member, coordinator_.get());
   handlers.serve_standby = std::bind_front(&ReplicaNode::serve_standby, this);
   handlers.serve_repairs = [this](Channel& channel) {
     serve_repair_requests(channel, disk_->get_slot());
@@ -83,23 +78,16 @@ void ReplicaNode::run() {
   disk_->set_repair_source(std::bind_front(&RepairClient::fetch_repair_data, repair_client_.get()));
   coordinator_->start(*network_);
   role_thread_ = std::jthread([this](const std::stop_token& token) { run_roles(token); });
-  record_thread_ = std::jthread(std::bind_front(&ReplicaNode::run_record_updates, this));
+  record_thread_ = std::jthread(std::bind_front(&ReplicaNode::record_current_lease, this));
 }
 
 // After a failure, the next process only waits longer than necessary.
-void ReplicaNode::run_record_updates(const std::stop_token& stop_token) {
-  const auto wait_for_member = [&](Coordinator::Predicate predicate) {
-    while (!coordinator_->wait_until(stop_token, GroupTiming::kMaxLease, predicate)) {
-      if (stop_token.stop_requested()) return false;
-    }
-    return true;
-  };
-  if (wait_for_member(std::mem_fn(&GroupMember::is_disk_verified))) {
-    static_cast<void>(disk_->record_verification());
+void ReplicaNode::record_current_lease(const std::stop_token& stop_token) {
+  while (!coordinator_->wait_until(stop_token, GroupTiming::kMaxLease,
+                                   std::not_fn(&GroupMember::has_previous_lease))) {
+    if (stop_token.stop_requested()) return;
   }
-  if (wait_for_member(std::not_fn(&GroupMember::has_previous_lease))) {
-    static_cast<void>(disk_->record_settings(config_path_, config_.timing.lease));
-  }
+  static_cast<void>(disk_->record_settings(config_path_, config_.timing.lease));
 }
 
 void ReplicaNode::stop() {
@@ -166,8 +154,11 @@ void ReplicaNode::run_roles(const std::stop_token& stop_token) {
       if (result) result = disk_->reopen_store();
     } else if (role.kind == Role::Kind::kStandby) {
       result = receiver.follow_primary(role, role_token);
-    } else {
-      wait_for_stop(role_token);
+    } else if (coordinator_->wait_until(role_token, GroupTiming::kMaxLease,
+                                        std::mem_fn(&GroupMember::is_process_rolled_back))) {
+      return hooks_.on_failure(
+          "another member has seen a later state of this process, as after the restoration of a "
+          "virtual machine with its memory; start this member again");
     }
     if (!result) return hooks_.on_failure(result.error().message);
   }
@@ -215,15 +206,18 @@ void ReplicaNode::watch_primary_store(LogStore& store, const std::stop_token& st
 IoResult<> ReplicaNode::run_primary(Epoch epoch, const std::stop_token& stop_token) {
   LogStore& store = *disk_->get_store();
   const auto sender = std::make_shared<LogSender>(epoch, store, *coordinator_, config_.timing);
-  bool may_lack_clients = disk_->is_former_member();
+  bool is_only_copy = false;
+  bool is_rebuilt = false;
   coordinator_->update_member([&](GroupMember& member, TimePoint) {
-    may_lack_clients |= member.is_rebuilt_without_all_copies();
+    is_only_copy = member.get_state()->in_sync.size() == 1;
+    is_rebuilt = member.is_rebuilt_without_all_copies();
   });
   IoResult<> result = disk_->promote_store(epoch);
   bool is_serving = false;
   if (result) {
     // Before any standby can copy the store.
-    if (may_lack_clients) record_unknown_clients(store);
+    if (is_only_copy) complete_membership_end(disk_->get_directory(), store);
+    if (is_rebuilt) invalidate_client_records(store);
     coordinator_->set_primary_store(epoch, &store);
     coordinator_->update_member([&](GroupMember& member, TimePoint) {
       member.set_epoch_start(epoch, store.get_last_position());
@@ -284,6 +278,7 @@ tl::expected<std::string, std::string> ReplicaNode::switch_over(const std::strin
         fmt::format("{} is not the primary{}", name_,
                     role.primary.empty() ? "" : "; run this on " + role.primary));
   }
+  coordinator_->probe_etcd_writes();  // A release of the epoch cannot be undone.
   tl::expected<std::string, std::string> selected;
   coordinator_->update_member([&](GroupMember& member, TimePoint now) {
     selected = member.find_successor(successor, now);

@@ -66,8 +66,8 @@ class ReplicaNode {
  private:
   ReplicaNode() = default;
   void run_roles(const std::stop_token& stop_token);
-  /// Removes each restriction from the MemberRecord once it has ended.
-  void run_record_updates(const std::stop_token& stop_token);
+  /// Lowers the lease in the MemberRecord once that of the previous process has ended.
+  void record_current_lease(const std::stop_token& stop_token);
   IoResult<> run_primary(Epoch epoch, const std::stop_token& stop_token);
   /// Returns when `stop_token` is stopped. Steps down if `store` stops accepting writes meanwhile,
   /// or if the service waits for an unreachable etcd.

@@ -20,10 +20,11 @@ tl::expected<EtcdReply, std::string> GroupStateClient::execute_request(const Etc
 }
 
 tl::expected<EtcdReply, std::string> GroupStateClient::record_entry(EtcdClient::Entry entry) {
-  std::optional<GroupState> state = entry ? decode_group_state(entry->value) : std::nullopt;
-  if (entry && !state) {
-    return tl::make_unexpected(fmt::format("etcd key {} is not a group state of format version {}",
-                                           key_, kReplicationFormatVersion));
+  std::optional<GroupState> state;
+  if (entry) {
+    auto decoded = decode_group_state(entry->value);
+    if (!decoded) return tl::make_unexpected(fmt::format("etcd key {}: {}", key_, decoded.error()));
+    state = std::move(*decoded);
   }
   last_entry_ = std::move(entry);
   last_state_ = std::move(state);

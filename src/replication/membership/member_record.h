@@ -20,28 +20,29 @@ struct MemberRecord {
   std::string store_id;  ///< Of the group. Empty until the directory holds a copy.
   /// The longest primary lease that a process of this directory may have outstanding.
   int64_t lease_milliseconds = 0;
-  /// Differs in a copy of the directory. See `read_directory_fingerprint`.
-  std::string fingerprint;
   bool operator==(const MemberRecord&) const = default;
 };
 
 /// The form of a store ID in records, heartbeats and member lists.
 std::string format_store_id(const Store& store);
 
-/// The inode timestamps of a member's directory that no copying tool can preserve. An image of the
-/// whole file system does preserve them.
-std::string read_directory_fingerprint(const std::filesystem::path& data_directory);
-
 /// The default record if the directory has none.
 IoResult<MemberRecord> read_member_record(const std::filesystem::path& data_directory);
 IoResult<> write_member_record(const std::filesystem::path& data_directory,
                                const MemberRecord& record);
 
-/// Removes the record before a former member serves alone. Fails unless etcd confirms that the
-/// other members cannot elect a primary for the same store.
+/// For a directory without a member's identity, before its store is opened. Returns the record,
+/// whose `store_id` is empty unless the directory may have been a member's.
+IoResult<MemberRecord> begin_membership_end(const std::filesystem::path& data_directory);
+/// Calls `begin_membership_end`, and removes the record before a former member serves alone. Fails
+/// unless etcd confirms that the other members cannot elect a primary for the same store.
 IoResult<> end_membership(const std::filesystem::path& data_directory);
-/// Call it with the opened store after `end_membership`. For a former member, calls
-/// `record_unknown_clients`.
+/// Call it with the opened store. Calls `invalidate_client_records` if `begin_membership_end` has
+/// found a former member.
 void complete_membership_end(const std::filesystem::path& data_directory, LogStore& store);
+
+/// For a copy that may not have been in sync. It may lack clients that still hold locks, and list
+/// clients that have been revoked. So it gets a grace period, in which nobody may reclaim.
+void invalidate_client_records(LogStore& store);
 
 }  // namespace rangefs

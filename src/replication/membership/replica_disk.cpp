@@ -36,6 +36,7 @@ uint64_t generate_random_id() {
 IoResult<std::unique_ptr<ReplicaDisk>> ReplicaDisk::open(const std::filesystem::path& directory,
                                                          const std::string& group,
                                                          StoreOptions options) {
+  if (check_not_group_member(directory)) RANGEFS_RETURN_IF_ERROR(begin_membership_end(directory));
   auto disk = open_data_directory(directory);
   RANGEFS_RETURN_IF_ERROR(disk);
   const auto identity = read_identity(directory);
@@ -47,8 +48,6 @@ IoResult<std::unique_ptr<ReplicaDisk>> ReplicaDisk::open(const std::filesystem::
   auto record = read_member_record(directory);
   RANGEFS_RETURN_IF_ERROR(record);
   std::unique_ptr<ReplicaDisk> replica(new ReplicaDisk);
-  replica->is_copied_ = identity->has_joined && !record->fingerprint.empty() &&
-                        record->fingerprint != read_directory_fingerprint(directory);
   replica->record_ = std::move(*record);
   replica->directory_ = directory;
   replica->group_ = group;
@@ -67,7 +66,6 @@ IoResult<std::unique_ptr<ReplicaDisk>> ReplicaDisk::open(const std::filesystem::
 DiskState ReplicaDisk::get_state() const {
   const std::lock_guard lock(mutex_);
   DiskState state = state_;
-  state.is_copied = is_copied_;
   state.lacks_snapshot_space = lacks_snapshot_space_;
   if (store_) {
     state.durable_position = store_->get_local_durable_position();
@@ -137,11 +135,6 @@ IoResult<> ReplicaDisk::record_store_id() {
   return update_record([&](MemberRecord& record) { record.store_id = state_.store_id; });
 }
 
-bool ReplicaDisk::is_former_member() const {
-  const std::lock_guard lock(record_mutex_);
-  return !has_joined_ && !record_.store_id.empty();
-}
-
 Duration ReplicaDisk::get_previous_lease() const {
   const std::lock_guard lock(record_mutex_);
   // Versions up to 0.3.0 recorded none.
@@ -157,16 +150,10 @@ IoResult<> ReplicaDisk::record_settings(const std::filesystem::path& group_confi
   });
 }
 
-IoResult<> ReplicaDisk::record_verification() {
-  is_copied_ = false;
-  return update_record([](MemberRecord&) {});
-}
-
 IoResult<> ReplicaDisk::update_record(absl::FunctionRef<void(MemberRecord&)> change) {
   const std::lock_guard lock(record_mutex_);
   MemberRecord record = record_;
   change(record);
-  if (!is_copied_) record.fingerprint = read_directory_fingerprint(directory_);
   if (record != record_) RANGEFS_RETURN_IF_ERROR(write_member_record(directory_, record));
   record_ = std::move(record);
   return {};

@@ -17,8 +17,7 @@ namespace rangefs {
 uint64_t generate_random_id();
 
 /// The data directory of a group member: its store, and its identity in the file replica.json.
-/// `get_state`, `get_slot`, `record_settings` and `record_verification` are thread-safe; one thread
-/// makes all other calls.
+/// `get_state`, `get_slot` and `record_settings` are thread-safe; one thread makes all other calls.
 class ReplicaDisk {
  public:
   /// Locks the directory and opens or initializes its store.
@@ -32,6 +31,7 @@ class ReplicaDisk {
   /// Null if the directory holds an incomplete snapshot or a corrupt store.
   [[nodiscard]] LogStore* get_store() { return store_.get(); }
 
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   /// Holds the store while it is open.
   [[nodiscard]] const StoreSlot& get_slot() const { return slot_; }
   /// Applies to the open store and to later ones. See `LogStore::set_repair_source`.
@@ -52,14 +52,10 @@ class ReplicaDisk {
 
   void set_lacks_snapshot_space(bool lacks_space) { lacks_snapshot_space_ = lacks_space; }
 
-  /// Whether an administrator has deleted the identity of this copy of a group's store.
-  [[nodiscard]] bool is_former_member() const;
   /// The longest primary lease that an earlier process of this directory may have granted.
   [[nodiscard]] Duration get_previous_lease() const;
   /// Durably sets these fields of the MemberRecord.
   IoResult<> record_settings(const std::filesystem::path& group_config_path, Duration lease);
-  /// Durably clears `DiskState::is_copied`.
-  IoResult<> record_verification();
 
  private:
   ReplicaDisk() = default;
@@ -79,7 +75,6 @@ class ReplicaDisk {
   DiskState state_;                  ///< Without the positions while `store_` is open.
   mutable std::mutex record_mutex_;  ///< Held during I/O, unlike `mutex_`.
   MemberRecord record_;
-  std::atomic<bool> is_copied_ = false;
   std::atomic<bool> lacks_snapshot_space_ = false;
   bool has_joined_ = false;
   bool is_promoted_ = false;

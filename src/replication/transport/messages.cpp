@@ -1,5 +1,7 @@
 #include "replication/transport/messages.h"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 #include "wire/xdr.h"
@@ -34,19 +36,27 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Replica, name, disk_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskState, is_ready, is_standalone, store_id,
                                                 disk_id, tail, durable_position, is_out_of_space,
                                                 pool_used_bytes, pool_capacity_bytes, is_damaged,
-                                                is_copied, lacks_snapshot_space)
+                                                lacks_snapshot_space)
 
 void to_json(nlohmann::json& output, const GroupState& state) {
-  output = {{"version", state.version},   {"epoch", state.epoch},
-            {"primary", state.primary},   {"primary_process_id", state.primary_process_id},
-            {"store_id", state.store_id}, {"in_sync", state.in_sync}};
-  if (state.is_single_copy) output["is_single_copy"] = true;
-  if (state.uses_quorum_commit) output["uses_quorum_commit"] = true;
-  if (state.min_commit_position != 0) output["min_commit_position"] = state.min_commit_position;
-  if (state.log_protocol_version != 1) output["log_protocol_version"] = state.log_protocol_version;
+  output = {{"version", state.version},
+            {"epoch", state.epoch},
+            {"primary", state.primary},
+            {"primary_process_id", state.primary_process_id},
+            {"store_id", state.store_id},
+            {"in_sync", state.in_sync},
+            {"is_single_copy", state.is_single_copy},
+            {"min_commit_position", state.min_commit_position},
+            {"log_protocol_version", state.log_protocol_version}};
 }
 
 void from_json(const nlohmann::json& input, GroupState& state) {
+  // One replica of such an in-sync set may lack committed entries.
+  if (input.value("uses_quorum_commit", false)) {
+    throw std::invalid_argument(
+        "version 0.3.0 left it with uses_quorum_commit, which is not supported; stop all members, "
+        "delete the key, and start all members");
+  }
   state = {input.at("version"),
            input.at("epoch"),
            input.at("primary"),
@@ -54,18 +64,15 @@ void from_json(const nlohmann::json& input, GroupState& state) {
            input.at("store_id"),
            input.at("in_sync"),
            input.value("is_single_copy", false),
-           input.value("uses_quorum_commit", false),
            input.value("min_commit_position", uint64_t{0}),
            input.value("log_protocol_version", uint32_t{1})};
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Heartbeat, sender, recipient, process_id, sequence,
-                                                send_time, echo_process_id, echo_time, state, disk,
-                                                is_primary, is_etcd_available, lease_epoch,
-                                                lease_expiry, released_epoch, successor,
-                                                protocol_version, nfs_addresses, echo_delay,
-                                                peer_round_trip, stall_fraction, slow_members,
-                                                loss_fraction, is_disk_verified, holds_lease)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
+    Heartbeat, sender, recipient, process_id, sequence, send_time, echo_process_id, echo_time,
+    state, disk, is_primary, is_etcd_available, lease_epoch, lease_expiry, released_epoch,
+    successor, protocol_version, nfs_addresses, echo_delay, peer_round_trip, stall_fraction,
+    slow_members, loss_fraction, is_disk_verified, holds_lease, echo_sequence)
 
 namespace {
 
@@ -77,14 +84,12 @@ std::string encode_json(const Message& message) {
 }
 
 template <typename Message>
-std::optional<Message> decode_json(std::string_view text) {
-  try {
-    const auto object = nlohmann::json::parse(text);
-    if (object.at("format_version") != kReplicationFormatVersion) return std::nullopt;
-    return object.get<Message>();
-  } catch (const nlohmann::json::exception&) {
-    return std::nullopt;
-  }
+tl::expected<Message, std::string> decode_json(std::string_view text) try {
+  const auto object = nlohmann::json::parse(text);
+  if (object.at("format_version") == kReplicationFormatVersion) return object.get<Message>();
+  return tl::make_unexpected(fmt::format("format_version is not {}", kReplicationFormatVersion));
+} catch (const std::exception& error) {
+  return tl::make_unexpected(error.what());
 }
 
 }  // namespace
@@ -94,29 +99,26 @@ std::optional<Hello> decode_hello(std::string_view bytes) {
   Hello hello{.protocol_version = 1};
   reader(hello.format_version, hello.group, hello.sender, hello.recipient, hello.epoch);
   if (!reader.get_remaining().empty()) reader(hello.protocol_version);
-  if (!reader.get_remaining().empty()) reader(hello.stream_id, hello.channel_index);
+  if (hello.protocol_version >= kMinPeerProtocolVersion)
+    reader(hello.stream_id, hello.channel_index);
   return reader.is_valid() ? std::optional{hello} : std::nullopt;
 }
 
-std::optional<StreamBatch> decode_batch(std::string_view bytes) {
-  XdrReader reader(bytes);
-  StreamBatch batch;
-  reader(batch.commit_position, batch.bytes);
-  if (!reader.get_remaining().empty()) {
-    reader(batch.stream_id, batch.next_channel_index, batch.is_incomplete);
-  }
-  return reader.is_valid() ? std::optional{batch} : std::nullopt;
+std::string describe_unsupported_member(const std::string& name) {
+  return fmt::format("member {0} runs a version before {1}; upgrade {0} to {1} first", name,
+                     kMinPeerRelease);
 }
 
 std::string encode_heartbeat(const Heartbeat& heartbeat) { return encode_json(heartbeat); }
 
 std::optional<Heartbeat> decode_heartbeat(std::string_view text) {
-  return decode_json<Heartbeat>(text);
+  auto heartbeat = decode_json<Heartbeat>(text);
+  return heartbeat ? std::optional{std::move(*heartbeat)} : std::nullopt;
 }
 
 std::string encode_group_state(const GroupState& state) { return encode_json(state); }
 
-std::optional<GroupState> decode_group_state(std::string_view text) {
+tl::expected<GroupState, std::string> decode_group_state(std::string_view text) {
   return decode_json<GroupState>(text);
 }
 

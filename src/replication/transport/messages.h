@@ -6,9 +6,11 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <tl/expected.hpp>
 
 #include "replication/core/group_types.h"
 #include "storage/log_store.h"
+#include "version/compatibility.h"
 
 namespace rangefs {
 
@@ -16,12 +18,6 @@ namespace rangefs {
 /// cannot communicate, so extend a message instead: every version ignores unknown JSON members, and
 /// bytes after the XDR fields that it knows.
 inline constexpr uint32_t kReplicationFormatVersion = 1;
-
-/// Increase it with each change of the log, of snapshots, of the log stream or of the commit rule
-/// that an earlier program cannot follow. A program must be able to follow primaries of all earlier
-/// versions.
-inline constexpr uint32_t kProtocolVersion = 5;
-inline constexpr uint32_t kRepairProtocolVersion = 2;
 
 /// The epoch in the Hello of a connection for repair requests.
 inline constexpr Epoch kRepairEpoch = UINT64_MAX;
@@ -50,9 +46,8 @@ struct Hello {
   Replica sender;
   std::string recipient;
   Epoch epoch = 0;  ///< If not 0, the sender is a standby that follows the primary of this epoch.
-  uint32_t protocol_version = kProtocolVersion;  ///< Absent in version 1.
-  /// If not 0, the connection becomes a further channel of that stream. Both are absent before
-  /// version 4.
+  uint32_t protocol_version = kProtocolVersion;
+  /// If not 0, the connection becomes a further channel of that stream.
   uint64_t stream_id = 0;
   uint32_t channel_index = 0;
 };
@@ -65,7 +60,7 @@ struct LogRequest {
 struct StreamBatch {
   LogPosition commit_position = 0;
   std::string_view bytes;  ///< Empty in a keepalive.
-  /// Unique in an epoch. Absent before version 4, like the members below. See StripedStream.
+  /// Unique in an epoch. See StripedStream.
   uint64_t stream_id = 0;
   uint32_t next_channel_index = 0;
   bool is_incomplete = false;  ///< The next message continues `bytes`.
@@ -76,15 +71,15 @@ struct SnapshotMessage {
   std::string_view bytes;
 };
 
+/// Below `kMinPeerProtocolVersion`, reads only the fields that a refusal needs.
 std::optional<Hello> decode_hello(std::string_view bytes);
-std::optional<StreamBatch> decode_batch(std::string_view bytes);
+/// Why member `name` is refused, and the remedy.
+std::string describe_unsupported_member(const std::string& name);
 
 std::string encode_heartbeat(const Heartbeat& heartbeat);
 std::optional<Heartbeat> decode_heartbeat(std::string_view text);
 
-/// A state that protocol version 1 can express gets exactly the text that version 1 gives it,
-/// because such members compare their own encoding with the value in etcd.
 std::string encode_group_state(const GroupState& state);
-std::optional<GroupState> decode_group_state(std::string_view text);
+tl::expected<GroupState, std::string> decode_group_state(std::string_view text);
 
 }  // namespace rangefs

@@ -146,6 +146,10 @@ NetResult<void> PeerNetwork::serve_connection(Connection& connection) {
                             hello->format_version, hello->group, hello->sender.name,
                             hello->recipient, name_));
   }
+  if (hello->protocol_version < kMinPeerProtocolVersion) {
+    handlers_.record_unsupported_member(hello->sender.name);
+    return make_net_error(EPROTO, describe_unsupported_member(hello->sender.name));
+  }
   connection.is_authenticated = true;
   if (hello->epoch == kRepairEpoch) {
     handlers_.serve_repairs(channel);

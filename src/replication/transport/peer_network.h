@@ -20,6 +20,8 @@ class PeerNetwork {
   /// All run on the thread of the incoming connection.
   struct Handlers {
     std::function<void(const Heartbeat&)> receive_heartbeat;
+    /// Gets the name of a member whose connection is refused because of its version.
+    std::function<void(const std::string&)> record_unsupported_member;
     /// Returns when the channel fails. It is shut down by the destructor at the latest.
     std::function<void(const std::shared_ptr<Channel>&, const Hello&)> serve_standby;
     std::function<void(Channel&)> serve_repairs;  ///< Returns as `serve_standby` does.

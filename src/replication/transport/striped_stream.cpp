@@ -54,8 +54,7 @@ NetResult<void> StripedStream::send_batch(StreamBatch batch, TimePoint now) {
   std::string_view rest = batch.bytes;
   do {
     std::unique_lock lock(mutex_);
-    // A standby before version 4 adds no channel, and needs whole batches.
-    batch.bytes = channels_[1] ? rest.substr(0, kMaxMessageSize) : rest;
+    batch.bytes = rest.substr(0, kMaxMessageSize);
     rest.remove_prefix(batch.bytes.size());
     batch.is_incomplete = !rest.empty();
     send_times_[next_index_] = now;
@@ -83,16 +82,16 @@ NetResult<Message> StripedStream::receive_message(Duration timeout) {
 NetResult<StreamBatch> StripedStream::complete_batch(Message message, Duration timeout) {
   assembled_bytes_.clear();
   while (true) {
-    std::optional<StreamBatch> batch = decode_batch(message.payload);
-    if (message.type != PeerMessageType::kBatch || !batch ||
-        batch->next_channel_index >= kChannelCount || assembled_bytes_.size() > kMaxBatchBytes) {
+    StreamBatch batch;
+    if (message.type != PeerMessageType::kBatch || !XdrReader{message.payload}(batch) ||
+        batch.next_channel_index >= kChannelCount || assembled_bytes_.size() > kMaxBatchBytes) {
       return Channel::reject(message);
     }
-    next_index_ = batch->next_channel_index;
-    if (batch->is_incomplete || !assembled_bytes_.empty()) {
-      batch->bytes = assembled_bytes_.append(batch->bytes);
+    next_index_ = batch.next_channel_index;
+    if (batch.is_incomplete || !assembled_bytes_.empty()) {
+      batch.bytes = assembled_bytes_.append(batch.bytes);
     }
-    if (!batch->is_incomplete) return *batch;
+    if (!batch.is_incomplete) return batch;
     const auto next_message = receive_message(timeout);
     RANGEFS_RETURN_IF_ERROR(next_message);
     message = *next_message;

@@ -3,15 +3,13 @@
 
 In a group of two, b's machine is rolled back to its image from before the upgrade, with the earlier
 program. a refuses it, until a is restarted. --control leaves out that restart.
---version-0.1.0 uses that release instead of 0.2.0.
 """
 
-import os
-import sys
 import time
 
 from group_harness import (
     IS_CONTROL,
+    PREVIOUS_PROGRAM,
     RECORD_SIZE,
     call_with_timeout,
     make_record,
@@ -20,14 +18,11 @@ from group_harness import (
     run_scenario,
 )
 
-RELEASE_VARIABLE = "RANGEFS_0_1_0" if "--version-0.1.0" in sys.argv else "RANGEFS_0_2_0"
-
 
 def run_test(group):
-    earlier_program = os.path.join(os.environ[RELEASE_VARIABLE], "build/rangefs")
     group.write_config("ab")
     group.start_etcd()
-    group.start_members("ab", earlier_program)
+    group.start_members("ab", PREVIOUS_PROGRAM)
     group.move_primary("a")
     with group.connect_client() as client, client.open("ledger", "c+") as ledger:
         ledger.write(0, make_record("before the upgrade") * 2)
@@ -45,7 +40,7 @@ def run_test(group):
 
     group.stop_members("b")
     group.copy_data("image-b", "b")
-    group.start_members("b", earlier_program)
+    group.start_members("b", PREVIOUS_PROGRAM)
     time.sleep(3)
     print(group.describe_member("a"))
     if not IS_CONTROL:

@@ -24,11 +24,15 @@ import rangefs
 rangefs.File.__del__ = rangefs.Client.__del__ = lambda self: None
 
 PROGRAM = os.path.join(os.environ["RANGEFS_BUILD_DIRECTORY"], "rangefs")
+PREVIOUS_BUILD = os.path.join(os.environ["RANGEFS_0_4_0"], "build")
+PREVIOUS_PROGRAM = os.path.join(PREVIOUS_BUILD, "rangefs")
 ETCD_ADDRESS = "127.0.1.100"
 ETCD_URL = f"http://{ETCD_ADDRESS}:2379"
 BASE_GROUP_ID = 61000
 IS_CONTROL = "--control" in sys.argv
 RECORD_SIZE = 4096
+STATE_KEY = "/rangefs/groups/main"
+FIXTURE_DIRECTORY = pathlib.Path(__file__).resolve().with_name("fixtures")
 
 
 class HarnessError(Exception):
@@ -76,6 +80,11 @@ def call_with_timeout(function, timeout):
 
 def make_record(text):
     return text.encode().ljust(RECORD_SIZE, b".")
+
+
+def make_fixture_ledger():
+    """Returns the contents of the file "ledger" in each fixture."""
+    return b"".join(make_record(f"record {index}") for index in range(1024))
 
 
 def parse_record(data):
@@ -165,8 +174,17 @@ class Group:
         wait_until(lambda: self.run_etcdctl("get", "key").returncode == 0, "etcd")
 
     def delete_etcd_key(self):
-        if self.run_etcdctl("del", "/rangefs/groups/main").stdout.strip() != "1":
-            raise HarnessError("etcdctl did not delete /rangefs/groups/main")
+        if self.run_etcdctl("del", STATE_KEY).stdout.strip() != "1":
+            raise HarnessError(f"etcdctl did not delete {STATE_KEY}")
+
+    def load_fixture(self, version):
+        """Starts etcd, with the stopped members a, b and c that create_member_fixture.py saved."""
+        command = ["tar", "-xf", FIXTURE_DIRECTORY / f"{version}.tar.xz", "-C", self.directory]
+        subprocess.run(command, check=True, timeout=60)
+        self.write_config("abc")
+        self.start_etcd()
+        state = (self.directory / "state.json").read_text()
+        self.run_etcdctl("put", STATE_KEY, state).check_returncode()
 
     def start_members(self, names, program=PROGRAM, is_single_server=False, wrapper=()):
         for name in names:
@@ -263,19 +281,9 @@ class Group:
     def commits_without(self, primary, name):
         """Returns whether `primary` serves, and acknowledges writes that member `name` lacks."""
         status = self.get_status(primary)
-        return status.get("serving") and (
-            status["quorum_commit"]
-            or not any(member["name"] == name and member["in_sync"] for member in status["members"])
+        return status.get("serving") and not any(
+            member["name"] == name and member["in_sync"] for member in status["members"]
         )
-
-    def wait_for_full_commit(self, primary):
-        """Waits until `primary` serves with all members in sync and without quorum commit."""
-
-        def is_ready():
-            self.move_primary(primary)
-            return self.get_status(primary).get("quorum_commit") is False
-
-        wait_until(is_ready, "the end of quorum commit", 60)
 
     def move_primary(self, name):
         def is_moved():
@@ -310,7 +318,7 @@ class Group:
 
     def describe_member(self, name):
         status = self.get_status(name)
-        keys = ("epoch", "primary", "serving", "quorum_commit", "unavailability_reason")
+        keys = ("epoch", "primary", "serving", "unavailability_reason")
         in_sync = [member["name"] for member in status.get("members", []) if member["in_sync"]]
         return f"{name}: { {key: status[key] for key in keys if key in status} } in_sync={in_sync}"
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """The last surviving copy is listed as in sync, but lacks acknowledged writes.
 
-c's syncs take 60 ms, which starts quorum commit. a and b are then lost just after their log stream
-to c has stalled. --control sets lag_tolerance_milliseconds so that quorum commit never starts.
+c's syncs take 60 ms. a and b are lost just after their log stream to c has stalled. --control sets
+lag_tolerance_milliseconds so that c never counts as slow.
 """
 
 import itertools

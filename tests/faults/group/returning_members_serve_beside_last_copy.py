@@ -3,15 +3,16 @@
 
 All members lose power, and only c boots. It continues alone, and the etcd key is deleted only if c
 asks for that. Then a and b boot too. Both clients have all three addresses.
---control also deletes the etcd key. With --from-release, 0.3.0 runs until the power loss, or the
-version that follows that option.
+--control also deletes the etcd key. With --from-release, 0.4.0 runs until the power loss. With
+--fixture VERSION the directories are of that release, and with --without-rules c has not yet saved
+replica-rules.json.
 """
 
-import os
 import sys
 
 from group_harness import (
     IS_CONTROL,
+    PREVIOUS_PROGRAM,
     PROGRAM,
     RECORD_SIZE,
     make_record,
@@ -24,39 +25,44 @@ from group_harness import (
 
 
 def run_test(group):
-    release = next((name for name in ("0.1.0", "0.2.0") if name in sys.argv), "0.3.0")
-    earlier_program = os.environ[f"RANGEFS_{release.replace('.', '_')}"] + "/build/rangefs"
     group.serve_options = ["--lease-seconds=5"]  # Each restart below has a grace period.
-    group.write_config("abc")
-    group.start_etcd()
-    group.start_members("abc", earlier_program if "--from-release" in sys.argv else PROGRAM)
-    group.move_primary("a")
-    with group.connect_client() as client, client.open("ledger", "c+") as ledger:
-        ledger.write(0, make_record("written in the group"))
-    if release == "0.3.0":
-        group.wait_for_full_commit("c")
+    if has_fixture := "--fixture" in sys.argv:
+        group.load_fixture(sys.argv[sys.argv.index("--fixture") + 1])
+    else:
+        group.write_config("abc")
+        group.start_etcd()
+        group.start_members("abc", PREVIOUS_PROGRAM if "--from-release" in sys.argv else PROGRAM)
+        group.move_primary("a")
+        with group.connect_client() as client, client.open("ledger", "c+") as ledger:
+            ledger.write(0, make_record("written in the group"))
+        group.move_primary("c")
         wait_until((group.directory / "c/replica-rules.json").exists, "c's copy of the rules")
-    group.kill_processes("abc")
+        group.kill_processes("abc")
+    if "--without-rules" in sys.argv:
+        (group.directory / "c/replica-rules.json").unlink()
     (group.directory / "c/replica.json").unlink()
     if IS_CONTROL:
         group.delete_etcd_key()
     group.start_members("c", is_single_server=True)
     wait_until(
         lambda: group.processes["c"].poll() is not None
-        or group.run_command("c", "admin", "health").returncode == 0,
+        or group.run_command("c", "admin", "clients").returncode == 0,
         "the start of c, or its refusal",
     )
     if group.processes["c"].poll() is not None:
         record_path = group.directory / "c/replica-group.json"
-        if "--from-release" in sys.argv and f"delete {record_path}" in group.read_log("c"):
+        if has_fixture and f"delete {record_path}" in group.read_log("c"):
             instruction = "delete the group's etcd key"
             record_path.unlink()
         else:
             instruction = "etcdctl del /rangefs/groups/main"
         if instruction not in group.read_log("c"):
             return False, "a refusal that names the etcd key", group.read_log("c").splitlines()[-1]
-        group.delete_etcd_key()
+        if not IS_CONTROL:
+            group.delete_etcd_key()
         group.start_members("c", is_single_server=True)
+    elif not IS_CONTROL:
+        return False, "c refuses to start while the etcd key exists", "it serves"
     first_ledger = group.connect_client().open("ledger")
     first_lock = first_ledger.lock(0, RECORD_SIZE)
     first_ledger.write(0, make_record("written on the last copy"))

@@ -3,28 +3,26 @@
 
 primary_lease_milliseconds is changed from 10000 to 1000 in group.toml. The primary is cut off just
 before the standbys restart. --control restarts them without the change. With --from-release,
-0.3.0 runs until that restart. It records no lease, so the standbys may wait for the primary.
+0.4.0 runs until that restart.
 """
 
-import os
 import sys
 
 from group_harness import (
     IS_CONTROL,
+    PREVIOUS_PROGRAM,
     PROGRAM,
     call_with_timeout,
     make_record,
-    poll_until,
     run_scenario,
 )
 
 
 def run_test(group):
     group.group_settings = ["primary_lease_milliseconds = 10000"]
-    earlier_program = os.environ["RANGEFS_0_3_0"] + "/build/rangefs"
     group.write_config("abc")
     group.start_etcd()
-    group.start_members("abc", earlier_program if "--from-release" in sys.argv else PROGRAM)
+    group.start_members("abc", PREVIOUS_PROGRAM if "--from-release" in sys.argv else PROGRAM)
     group.move_primary("a")
     with group.connect_client() as client, client.open("ledger", "c+") as ledger:
         ledger.write(0, make_record("first"))
@@ -38,11 +36,6 @@ def run_test(group):
     for name in "bc":
         group.stop_members(name)
         group.start_members(name)
-    if "--from-release" in sys.argv and not poll_until(lambda: group.find_primary("bc", "bc"), 5):
-        group.kill_processes("a")
-        group.restore_network()
-        group.start_members("a")
-        group.move_primary("b")
     primary = group.wait_for_primary("bc")
     with group.connect_client(primary) as client, client.open("ledger") as ledger:
         ledger.append(make_record("second"))

@@ -1,28 +1,38 @@
 #!/usr/bin/env python3
-"""A switchover from the last 0.3.0 member succeeds, and excludes that member until its upgrade.
+"""After a switchover from the last 0.4.0 member, that member must not get entries of this version.
 
-docs/replication.md says that the lowest version in the in-sync set serves until its last member is
-upgraded. --control also leaves b on 0.3.0.
+It either stays in sync and serves again, or `health` asks for its upgrade, after which it rejoins.
+--control also leaves b on 0.4.0.
 """
 
-import os
-
-from group_harness import IS_CONTROL, poll_until, run_scenario
+from group_harness import IS_CONTROL, PREVIOUS_PROGRAM, poll_until, run_scenario
 
 
 def run_test(group):
     group.write_config("abc")
     group.start_etcd()
-    group.start_members("abc", os.environ["RANGEFS_0_3_0"] + "/build/rangefs")
+    group.start_members("abc", PREVIOUS_PROGRAM)
     group.move_primary("a")
     for name in "c" if IS_CONTROL else "cb":
         group.stop_members(name)
         group.start_members(name)
         group.wait_for_primary()
-    status = group.run_command("a", "admin", "switchover").returncode
+    group.check_command("a", "admin", "switchover")
+    with group.connect_client() as client:
+        client.make_directory("reports")
+
+    def is_settled():
+        health = group.run_command("c", "admin", "health").stdout
+        is_reported = "member a is not in sync; it runs an earlier version, so upgrade it" in health
+        return group.find_primary("abc", "ab" if IS_CONTROL else "a") or is_reported
+
+    expected = "a serves, or `health` asks for its upgrade, after which all are in sync"
+    if not poll_until(is_settled, 15):
+        return False, expected, group.describe_member("c")
+    group.stop_members("a")
+    group.start_members("a")
     primary = poll_until(lambda: group.find_primary("abc"), 15)
-    actual = f"{status=}; {group.describe_member('a')}; {group.describe_member('b')}"
-    return bool(primary), "a, b and c are in sync", actual
+    return bool(primary), expected, group.describe_member("c")
 
 
 run_scenario(run_test)

@@ -25,7 +25,7 @@ def run_test(group):
     group.start_members("ab")
     group.wait_for_primary()
     write_record(group, "after the images")
-    group.wait_for_full_commit("c")
+    group.move_primary("c")
     group.kill_processes("abcde")
     for name in "a" if IS_CONTROL else "ab":
         group.copy_data(f"image-{name}", name)

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""With client rules, the rolling upgrade from 0.3.0 revokes the mount of `serve --mount`.
+"""With client rules, the rolling upgrade from 0.4.0 revokes the mount of `serve --mount`.
 
 The rules admit one client address and the Unix socket, as in docs/security.md. The standbys are
-upgraded first. The primary's restart is a failover, and the new primary refuses the 0.3.0 mount.
-With --remount, a is upgraded and remounted first, and the 0.3.0 primary refuses the new mount.
+upgraded first. The primary's restart is a failover, and the new primary refuses the 0.4.0 mount.
+With --remount, a is upgraded and remounted first, and the 0.4.0 primary refuses the new mount.
 --control adds a rule for the members' addresses.
 """
 
@@ -11,10 +11,16 @@ import os
 import subprocess
 import sys
 
-from group_harness import IS_CONTROL, PROGRAM, poll_until, rangefs, run_scenario, wait_until
+from group_harness import (
+    IS_CONTROL,
+    PREVIOUS_PROGRAM,
+    PROGRAM,
+    poll_until,
+    rangefs,
+    run_scenario,
+    wait_until,
+)
 from host_mount_holder import LEASE_SECONDS, check_lock_is_held, create_mountpoint, start_holder
-
-EARLIER_PROGRAM = os.environ["RANGEFS_0_3_0"] + "/build/rangefs"
 
 
 def run_test(group):
@@ -35,10 +41,10 @@ def run_test(group):
     group.write_config("abc")
     group.start_etcd()
     for name in "abc":
-        start_member(name, EARLIER_PROGRAM)
+        start_member(name, PREVIOUS_PROGRAM)
     group.move_primary("a")
     if "--remount" in sys.argv:
-        wait_until(lambda: os.path.ismount(mountpoint), "the mount of 0.3.0")
+        wait_until(lambda: os.path.ismount(mountpoint), "the mount of 0.4.0")
         group.stop_members("a")
         subprocess.run(["umount", "-c", mountpoint], check=True, timeout=20)
         start_member("a", PROGRAM)

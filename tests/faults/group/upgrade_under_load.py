@@ -1,19 +1,28 @@
 #!/usr/bin/env python3
-"""A group upgrades from 0.3.0 member by member, and its 0.3.0 clients lose no lock and no update.
+"""A group upgrades from 0.4.0 member by member, and its 0.4.0 clients lose no lock and no update.
 
 Two library clients and two programs on the mount of `serve --mount` increment one counter under a
 lock. Another program holds a lock throughout. --pair uses two members, --primary-last reverses the
-order, --kill uses SIGKILL, and --slow-standby delays c's syncs, which starts quorum commit.
---control restarts the members with 0.3.0.
+order, --kill uses SIGKILL, and --slow-standby delays c's syncs. With --failovers, the primary is
+also killed and restarted after each step.
+--control restarts the members with 0.4.0.
 """
 
 import os
 import sys
 
-from group_harness import IS_CONTROL, PROGRAM, get_address, poll_until, run_scenario, wait_until
+from group_harness import (
+    IS_CONTROL,
+    PREVIOUS_BUILD,
+    PREVIOUS_PROGRAM,
+    PROGRAM,
+    get_address,
+    poll_until,
+    run_scenario,
+    wait_until,
+)
 from host_mount_holder import LEASE_SECONDS, check_lock_is_held, create_mountpoint, start_holder
 
-EARLIER_BUILD = os.environ["RANGEFS_0_3_0"] + "/build"
 WORKER_PROGRAM = """
 import fcntl, os, rangefs, sys, time
 stop_path, *targets = sys.argv[1:]
@@ -43,8 +52,10 @@ def run_test(group):
     mountpoint = create_mountpoint(group)
     stop_path = group.directory / "stop"
     workers = [f"worker-{index}" for index in range(4)]
+    programs = {}
 
     def start_member(name, program):
+        programs[name] = program
         group.serve_options = [f"--lease-seconds={LEASE_SECONDS}"]
         if name == "a":
             group.serve_options.append(f"--mount={mountpoint}")
@@ -62,7 +73,7 @@ def run_test(group):
     group.write_config(names)
     group.start_etcd()
     for name in names:
-        start_member(name, EARLIER_BUILD + "/rangefs")
+        start_member(name, PREVIOUS_PROGRAM)
     group.move_primary("a")
     holder = start_holder(group, mountpoint)
     (mountpoint / "counter").write_bytes(b"%12d" % 0)
@@ -71,20 +82,31 @@ def run_test(group):
         group.start_process(
             worker,
             [sys.executable, "-c", WORKER_PROGRAM, stop_path, *targets],
-            env=dict(os.environ, PYTHONPATH=EARLIER_BUILD + "/python"),
+            env=dict(os.environ, PYTHONPATH=PREVIOUS_BUILD + "/python"),
         )
     if "--slow-standby" in sys.argv:
         group.set_disk_fault("c", "60 log")
     wait_for_increments()
     for name in reversed(names) if "--primary-last" in sys.argv else names:
         (group.kill_processes if "--kill" in sys.argv else group.stop_members)(name)
-        start_member(name, EARLIER_BUILD + "/rangefs" if IS_CONTROL else PROGRAM)
+        start_member(name, PREVIOUS_PROGRAM if IS_CONTROL else PROGRAM)
         if name == "c":
             group.set_disk_fault("c", None)
         wait_until(lambda: group.find_primary(name), f"a primary with {name} in sync")
         if not wait_for_increments():
             outputs = [group.read_log(worker)[-200:] for worker in workers]
             return False, f"each worker continues after the restart of {name}", outputs
+        if "--failovers" in sys.argv:
+            primary = group.wait_for_primary()
+            group.kill_processes(primary)
+            # The last member of 0.4.0 cannot rejoin once two upgraded ones have served without it.
+            if len(names) > 2 and not IS_CONTROL and list(programs.values()).count(PROGRAM) == 2:
+                programs[primary] = PROGRAM
+            start_member(primary, programs[primary])
+            group.wait_for_primary()
+            if not wait_for_increments():
+                outputs = [group.read_log(worker)[-200:] for worker in workers]
+                return False, f"each worker continues after the failover from {primary}", outputs
     stop_path.touch()
     for worker in workers:
         if group.processes[worker].wait(60) != 0:

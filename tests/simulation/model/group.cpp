@@ -73,13 +73,14 @@ class Group final : public Service {
         host.schedule({}, [&replica] { replica.switch_over(); });
         break;
       case 10:
-        cut_all_power(duration);
+        if (!roll_back_standbys(duration)) cut_all_power(duration);
         break;
       default:
         lose_disk(replica, duration);
     }
-    if (scheduler_.draw_percent(50))
-      replicas_[scheduler_.draw_index(replicas_.size())].save_disk_image();
+    for (ReplicaHost& other : replicas_) {
+      if (scheduler_.draw_percent(40)) other.save_disk_image();
+    }
   }
 
   void stall_all_disks(Duration duration) override {
@@ -157,6 +158,29 @@ class Group final : public Service {
     scheduler_.trace("fault: {} returns with an {} disk after {}", replica.get_host().get_name(),
                      is_old ? "old" : "empty", duration);
     scheduler_.count_event(is_old ? "old_disks" : "empty_disks");
+  }
+
+  /// All servers lose power, and both standbys return first, with old images. Returns false unless
+  /// they have images, and the primary's disk is complete.
+  bool roll_back_standbys(Duration duration) {
+    const auto is_ready = [](const ReplicaHost& replica) {
+      return replica.is_running() && (replica.is_primary() || replica.has_disk_image());
+    };
+    const auto primary = std::ranges::find_if(replicas_, &ReplicaHost::is_primary);
+    if (primary == replicas_.end() || !std::ranges::all_of(replicas_, is_ready) ||
+        environment_.etcd_value->primary != primary->get_host().get_name() ||
+        (has_lost_disk_ && !has_three_equal_copies())) {
+      return false;
+    }
+    scheduler_.trace("fault: all servers lose power; the standbys return with old disks");
+    scheduler_.count_event("rollbacks_of_both_standbys");
+    has_lost_disk_ = true;
+    for (ReplicaHost& replica : replicas_) {
+      const bool is_standby = &replica != &*primary;
+      cut_power(replica, is_standby ? duration / 8 : duration);
+      if (is_standby) replica.restore_disk_image();
+    }
+    return true;
   }
 
   Scheduler& scheduler_;

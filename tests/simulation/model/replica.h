@@ -33,6 +33,7 @@ class ReplicaHost {
   bool restore_disk_image();
   /// Copies the store of a standby.
   void save_disk_image();
+  [[nodiscard]] bool has_disk_image() const { return disk_image_ != nullptr; }
 
   [[nodiscard]] bool is_running() const { return member_.has_value(); }
   [[nodiscard]] bool is_primary() const { return role_.kind == Role::Kind::kPrimary; }

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""After a power loss during quorum commit, two of three members do not serve.
+"""After a power loss while a slow standby is out of sync, the other two members do not serve.
 
 c's syncs take 60 ms, so commits stop waiting for it. All members are killed, and the primary and
-the fast standby return. --control leaves out the slow disk.
+the fast standby return. --control leaves out the slow disk, and starts all members.
 """
 
 from group_harness import IS_CONTROL, make_record, poll_until, run_scenario, wait_until
@@ -18,13 +18,11 @@ def run_test(group):
             ledger.write(0, make_record("posted"))
         return group.commits_without("a", "c")
 
-    if IS_CONTROL:
-        group.wait_for_full_commit("a")
-    else:
+    if not IS_CONTROL:
         group.set_disk_fault("c", "60 log")
         wait_until(write_records, "commits without c")
     group.kill_processes("abc")
-    group.start_members("ab")
+    group.start_members("abc" if IS_CONTROL else "ab")
     primary = poll_until(group.find_primary, 20)
     return primary is not None, "a and b serve", group.describe_member(primary or "a")
 
