@@ -220,6 +220,9 @@ IoResult<> receive_from_server(const fs::path& data_directory, const BackupReque
   if (request.snapshot_name) arguments["snapshot"] = *request.snapshot_name;
   if (request.base) arguments["base"] = absl::BytesToHexString(encode_value(*request.base));
   if (request.base_epoch_start) arguments["base_epoch_start"] = *request.base_epoch_start;
+  if (request.base_epoch_id) {
+    arguments["base_epoch_id"] = absl::BytesToHexString(encode_value(*request.base_epoch_id));
+  }
   arguments["lineage"] = absl::BytesToHexString(encode_value(request.lineage));
   command = std::async(std::launch::async, [&, arguments] {
     return call_admin_command(data_directory, kBackupCommandName, arguments,
@@ -258,6 +261,7 @@ IoResult<std::string> select_base(const BackupOptions& options, const BackupOutp
   }
   request.base = base->get_header();
   request.base_epoch_start = base->get_epoch_start();
+  if (!base->get_epoch_ids().empty()) request.base_epoch_id = base->get_epoch_ids().back();
   request.lineage.full_position = ancestry.headers.back().cursor.position;
   if (std::error_code error; base->is_regular_file()) {
     request.lineage.base_path = fs::canonical(options.base_path, error);

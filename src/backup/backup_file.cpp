@@ -217,6 +217,10 @@ IoResult<> BackupFile::visit_payload_rows(StoreView::RowVisitor visitor) {
       if (!decode_value(row.value, epoch_start_.emplace())) return make_damage_error();
       continue;
     }
+    if (const auto id = decode_epoch_row(row.key, row.value);
+        id && (epoch_ids_.empty() || epoch_ids_.back().epoch < id->epoch)) {
+      epoch_ids_.push_back(*id);
+    }
     if (const auto file = decode_file_row(row.key, row.value);
         file && file->type == FileType::kRegular) {
       file_sizes_.emplace(file->file_id, file->size);

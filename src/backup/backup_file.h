@@ -48,6 +48,8 @@ class BackupFile {
   [[nodiscard]] const IoResult<>& get_data_status() const { return data_status_; }
   /// Known once the rows are read. Absent in a backup of 0.3.0 or earlier. See kEpochStartKey.
   [[nodiscard]] std::optional<LogPosition> get_epoch_start() const { return epoch_start_; }
+  /// Known likewise. Ascending, and empty in a backup of 0.4.0 or earlier.
+  [[nodiscard]] const std::vector<EpochId>& get_epoch_ids() const { return epoch_ids_; }
 
   /// Each of these three consumes a backup of any version.
   /// Fails at any damage.
@@ -107,6 +109,7 @@ class BackupFile {
   bool has_skipped_data_frame_ = false;           ///< By `visit_rows`.
   absl::btree_map<FileId, uint64_t> file_sizes_;  ///< Of the regular files.
   std::optional<LogPosition> epoch_start_;
+  std::vector<EpochId> epoch_ids_;
   Timestamp last_change_time_;
   IoResult<> data_status_;
 };

@@ -30,8 +30,11 @@ IoResult<BackupRequest> parse_request(const AdminJson& arguments) {
     return decode_value(absl::HexStringToBytes(arguments[name].get<std::string>()), value);
   };
   if ((arguments.contains("base") && !decode_argument("base", request.base.emplace())) ||
+      (arguments.contains("base_epoch_id") &&
+       !decode_argument("base_epoch_id", request.base_epoch_id.emplace())) ||
       (arguments.contains("lineage") && !decode_argument("lineage", request.lineage))) {
-    return make_io_error(IoErrorKind::kInvalid, "the argument base or lineage is malformed");
+    return make_io_error(IoErrorKind::kInvalid,
+                         "the argument base, base_epoch_id or lineage is malformed");
   }
   return request;
 }

@@ -64,7 +64,7 @@ class BackupWriter {
       : store_(store), view_(view), write_bytes_(write_bytes) {}
 
   IoResult<> write_backup(const BackupRequest& request) {
-    const auto& [snapshot_name, base, lineage, base_epoch_start] = request;
+    const auto& [snapshot_name, base, lineage, base_epoch_start, base_epoch_id] = request;
     BackupHeader header{.backup_id = generate_random_id(),
                         .store_id = view_.get_store_id(),
                         .cursor = view_.get_cursor(),
@@ -76,6 +76,7 @@ class BackupWriter {
       return make_io_error(IoErrorKind::kInvalid, "the base is a backup of another store");
     }
     if (base && view_.has_ancestor(base->cursor.position) &&
+        (!base_epoch_id || store_.has_epoch_id(*base_epoch_id)) &&
         (!base_epoch_start || *base_epoch_start == find_epoch_start(base->cursor.position))) {
       header.base_backup_id = base->backup_id;
       base_position_ = base->cursor.position;

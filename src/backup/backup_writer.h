@@ -9,6 +9,7 @@ struct BackupRequest {
   std::optional<BackupHeader> base;          ///< Absent: a full backup.
   BackupLineage lineage;
   std::optional<LogPosition> base_epoch_start;  ///< See kEpochStartKey.
+  std::optional<EpochId> base_epoch_id;         ///< The last one in the base.
 };
 
 using BackupSink =

@@ -47,6 +47,22 @@ std::function<uint64_t()> make_random_source(std::optional<uint64_t> seed) {
   };
 }
 
+EpochId generate_epoch_id(uint64_t epoch, std::optional<uint64_t> seed) {
+  EpochId id{epoch};
+  if (seed) {
+    std::ranges::generate(id.random_value, std::mt19937_64{*seed + epoch});
+  } else {
+    RANGEFS_CHECK(getentropy(id.random_value.data(), id.random_value.size()) == 0);
+  }
+  return id;
+}
+
+std::optional<EpochId> decode_epoch_row(const MetadataKey& key, std::string_view value) {
+  EpochId id{key.child_id};
+  const bool is_valid = key == make_epoch_key(id.epoch) && decode_value(value, id.random_value);
+  return is_valid ? std::optional{id} : std::nullopt;
+}
+
 uint64_t compute_checksum(std::string_view bytes, uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }

@@ -219,6 +219,8 @@ class LogStore : public Store {
   /// The cursor of the latest mutation, durable or not. Position 0 means that the store was
   /// initialized as a standby and holds nothing.
   [[nodiscard]] virtual LogCursor get_last_cursor() const = 0;
+  /// See `have_diverged`.
+  [[nodiscard]] virtual std::vector<EpochId> list_epoch_ids() const = 0;
   /// Every mutation up to this position is on this machine's disk. One atomic load.
   [[nodiscard]] virtual LogPosition get_local_durable_position() const = 0;
   /// Turns a standby into a primary, in memory only. Fails unless `epoch` exceeds the epoch of the

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "base/check.h"
+#include "storage/epoch_id.h"
 #include "storage/schema/metadata_key.h"
 #include "storage/store_reader.h"
 #include "wire/xdr.h"
@@ -78,6 +79,12 @@ class RecoveryStore : public StoreReader {
   /// The last value of `put_lease_seconds`, or 0.
   [[nodiscard]] virtual uint32_t get_lease_seconds() const = 0;
   virtual LogPosition put_lease_seconds(uint32_t lease_seconds) = 0;
+
+  /// Gives the current epoch an ID, unless it has one. Returns the ID and a position that includes
+  /// it. Like `convert_legacy_records`, it must precede the epoch's changes to files.
+  virtual std::pair<EpochId, LogPosition> record_epoch_id() = 0;
+  /// Whether the log has passed through that run of an epoch, among the last 1,024 with an ID.
+  [[nodiscard]] virtual bool has_epoch_id(const EpochId& id) const = 0;
 
   /// Does nothing unless the file is an orphan.
   virtual void delete_orphan(FileId file_id) = 0;

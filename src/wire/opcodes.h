@@ -103,6 +103,7 @@ enum class Op : uint32_t {
   kLeaseRecord = 0x52460065,
   kCancelCall = 0x52460070,
   kSetCallAge = 0x52460071,
+  kCheckEpoch = 0x52460080,
 };
 
 /// nfs_cb_opnum4 (RFC 8881 section 19.2.1).

@@ -5,6 +5,7 @@
 #include "wire/call_types.h"
 #include "wire/change_types.h"
 #include "wire/directory_lease_types.h"
+#include "wire/epoch_types.h"
 #include "wire/extensions.h"
 #include "wire/file_types.h"
 #include "wire/handoff_types.h"
@@ -69,8 +70,8 @@ using Operations = boost::mp11::mp_push_back<
     Operation<DescribeNamespaceArgs, NamespaceDescription>, Operation<SetGroupsArgs>,
     Operation<RegisterProcessArgs>, Operation<ListDisconnectedArgs, std::vector<std::string_view>>,
     Operation<ReleaseDeadArgs>, Operation<FenceDeadArgs>, Operation<CancelCallArgs>,
-    Operation<SetCallAgeArgs>, Operation<BeginResendArgs>,
-    Operation<ListBlockersArgs, std::vector<Blocker>>,
+    Operation<SetCallAgeArgs>, Operation<CheckEpochArgs, CheckEpochResult>,
+    Operation<BeginResendArgs>, Operation<ListBlockersArgs, std::vector<Blocker>>,
     Operation<ReportWaitsArgs, std::optional<uint32_t>>,
     Operation<CacheDirectoryArgs, std::optional<CacheDirectoryResult>>,
     Operation<ListChangedFilesArgs, ListChangedFilesResult>, Operation<WatchDataArgs>,

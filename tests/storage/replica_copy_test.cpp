@@ -1,4 +1,5 @@
 #include "storage/block_workload.h"
+#include "storage/epoch_history.h"
 #include "storage/replica_node.h"
 
 namespace rangefs {
@@ -51,6 +52,39 @@ TEST(RolledBackGroupTest, AReplicaOfAnOverlappingHistoryBecomesExact) {
     copy_snapshot(source, target);
     EXPECT_TRUE(read_all(*target.store, file_id) == read_all(*source.store, file_id));
   }
+}
+
+TEST(EpochIdTest, IsReplicatedAndSurvivesACheckpointAndASnapshot) {
+  Node source{1};
+  Node target{2};
+  promote_node(source, 1);
+  const EpochId id = source.store->record_epoch_id().first;
+  EXPECT_EQ(source.store->record_epoch_id().first, id);
+  unwrap(source.store->write_checkpoint());
+  source.open_store();
+  copy_snapshot(source, target);
+  EXPECT_TRUE(target.store->has_epoch_id(id));
+
+  // Both continue alone.
+  for (Node* node : {&source, &target}) promote_node(*node, 2);
+  EXPECT_FALSE(have_diverged(source.store->list_epoch_ids(), target.store->list_epoch_ids()));
+  const EpochId source_id = source.store->record_epoch_id().first;
+  target.store->record_epoch_id();
+  EXPECT_FALSE(target.store->has_epoch_id(source_id));
+  EXPECT_TRUE(have_diverged(source.store->list_epoch_ids(), target.store->list_epoch_ids()));
+}
+
+TEST(EpochIdTest, OnlyTheLatestAreKept) {
+  Node node{1};
+  for (uint64_t epoch = 1; epoch <= EpochHistory::kMaxEpochCount + 2; ++epoch) {
+    promote_node(node, epoch);
+    node.store->record_epoch_id();
+    unwrap(node.store->write_checkpoint());
+    node.open_store();
+  }
+  const std::vector<EpochId> ids = node.store->list_epoch_ids();
+  EXPECT_EQ(ids.size(), EpochHistory::kMaxEpochCount);
+  EXPECT_EQ(ids.front().epoch, 3);
 }
 
 TEST(RandomReplicaCopyTest, StaleDivergedAndInterruptedReplicasBecomeExact) {

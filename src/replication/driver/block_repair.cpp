@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "storage/format.h"
+
 namespace rangefs {
 namespace {
 
@@ -17,7 +19,8 @@ IoResult<std::string> RepairClient::fetch_repair_data(std::string_view request) 
   std::vector<std::string> failures;
   for (const MemberStatus& member : status.members) {
     if (member.name == status.node || !member.is_reachable) continue;
-    NetResult<std::string> data = ask_member(member.name, request);
+    NetResult<std::string> data = check_history(member).and_then(
+        [&] { return ask_member(member.name, PeerMessageType::kRepairRequest, request); });
     if (data) return std::move(*data);
     failures.push_back(fmt::format("{}: {}", member.name, data.error().message));
   }
@@ -26,7 +29,21 @@ IoResult<std::string> RepairClient::fetch_repair_data(std::string_view request) 
                        config_.name, fmt::join(failures, "; "));
 }
 
-NetResult<std::string> RepairClient::ask_member(const std::string& name, std::string_view request) {
+// A member that returns with an abandoned history keeps it until a snapshot has replaced it.
+NetResult<void> RepairClient::check_history(const MemberStatus& member) {
+  if (member.protocol_version < kEpochIdProtocolVersion) return {};
+  const auto reply = ask_member(member.name, PeerMessageType::kEpochIdsRequest, {});
+  RANGEFS_RETURN_IF_ERROR(reply);
+  const auto reference = slot_.acquire_store();
+  if (std::vector<EpochId> ids; reference && decode_value(*reply, ids) &&
+                                !have_diverged(ids, reference->store.list_epoch_ids())) {
+    return {};
+  }
+  return make_net_error(EIO, "its store may have another history");
+}
+
+NetResult<std::string> RepairClient::ask_member(const std::string& name, PeerMessageType type,
+                                                std::string_view request) {
   while (true) {
     std::unique_lock lock(mutex_);
     const auto idle = idle_channels_.extract(name);
@@ -34,9 +51,9 @@ NetResult<std::string> RepairClient::ask_member(const std::string& name, std::st
     const auto channel =
         idle ? idle.mapped() : network_.open_channel({.recipient = name, .epoch = kRepairEpoch});
     RANGEFS_RETURN_IF_ERROR(channel);
-    const auto reply = (*channel)
-                           ->send_message(PeerMessageType::kRepairRequest, request, kRepairTimeout)
-                           .and_then([&] { return (*channel)->receive_message(kRepairTimeout); });
+    const auto reply = (*channel)->send_message(type, request, kRepairTimeout).and_then([&] {
+      return (*channel)->receive_message(kRepairTimeout);
+    });
     // The member may have closed an idle connection.
     if (!reply && idle && reply.error().error_number != ETIMEDOUT) continue;
     RANGEFS_RETURN_IF_ERROR(reply);
@@ -51,10 +68,12 @@ NetResult<std::string> RepairClient::ask_member(const std::string& name, std::st
 
 void serve_repair_requests(Channel& channel, const StoreSlot& slot) {
   while (const auto request = channel.receive_message(kTransferTimeout)) {
-    if (request->type != PeerMessageType::kRepairRequest) return;
+    const bool is_for_ids = request->type == PeerMessageType::kEpochIdsRequest;
+    if (!is_for_ids && request->type != PeerMessageType::kRepairRequest) return;
     IoResult<std::string> data = make_io_error(IoErrorKind::kIo, "its store is not open");
     if (const auto reference = slot.acquire_store()) {
-      data = reference->store.read_repair_data(request->payload);
+      data = is_for_ids ? encode_value(reference->store.list_epoch_ids())
+                        : reference->store.read_repair_data(request->payload);
     }
     // A failure shuts the channel down, which ends the loop.
     static_cast<void>(

@@ -11,18 +11,23 @@ namespace rangefs {
 /// Thread-safe. The arguments must outlive this object.
 class RepairClient {
  public:
-  RepairClient(const GroupConfig& config, const PeerNetwork& network, Coordinator& coordinator)
-      : config_(config), network_(network), coordinator_(coordinator) {}
+  RepairClient(const GroupConfig& config, const PeerNetwork& network, Coordinator& coordinator,
+               const StoreSlot& slot)
+      : config_(config), network_(network), coordinator_(coordinator), slot_(slot) {}
 
   /// A RepairSource: asks each reachable member in turn, those in sync first. Blocks.
   IoResult<std::string> fetch_repair_data(std::string_view request);
 
  private:
-  NetResult<std::string> ask_member(const std::string& name, std::string_view request);
+  /// Fails if the log positions of `member` may name other data than those of this store.
+  NetResult<void> check_history(const MemberStatus& member);
+  NetResult<std::string> ask_member(const std::string& name, PeerMessageType type,
+                                    std::string_view request);
 
   const GroupConfig& config_;
   const PeerNetwork& network_;
   Coordinator& coordinator_;
+  const StoreSlot& slot_;
   std::mutex mutex_;
   /// By member. A damaged disk causes many requests, and each connection costs a handshake.
   std::multimap<std::string, std::shared_ptr<Channel>> idle_channels_;

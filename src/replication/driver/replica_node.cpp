@@ -74,7 +74,8 @@ void ReplicaNode::run() {
   };
   network_ =
       std::make_unique<PeerNetwork>(config_, name_, std::move(listener_), std::move(handlers));
-  repair_client_ = std::make_unique<RepairClient>(config_, *network_, *coordinator_);
+  repair_client_ =
+      std::make_unique<RepairClient>(config_, *network_, *coordinator_, disk_->get_slot());
   disk_->set_repair_source(std::bind_front(&RepairClient::fetch_repair_data, repair_client_.get()));
   coordinator_->start(*network_);
   role_thread_ = std::jthread([this](const std::stop_token& token) { run_roles(token); });
@@ -232,6 +233,7 @@ IoResult<> ReplicaNode::run_primary(Epoch epoch, const std::stop_token& stop_tok
   }
   if (is_serving) {
     sender->close_older_streams();
+    store.record_epoch_id();
     const auto started =
         hooks_.start_service(store, [this, epoch] { return coordinator_->may_reply(epoch); });
     is_serving = started.has_value();

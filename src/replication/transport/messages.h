@@ -19,6 +19,9 @@ namespace rangefs {
 /// bytes after the XDR fields that it knows.
 inline constexpr uint32_t kReplicationFormatVersion = 1;
 
+/// The first protocol version with kEpochIdsRequest.
+inline constexpr uint32_t kEpochIdProtocolVersion = 6;
+
 /// The epoch in the Hello of a connection for repair requests.
 inline constexpr Epoch kRepairEpoch = UINT64_MAX;
 
@@ -37,7 +40,8 @@ enum class PeerMessageType : uint32_t {
   kSnapshotChunk,    ///< SnapshotMessage.
   kRepairRequest,    ///< From the store. Answered with kRepairData or kRepairRefusal.
   kRepairData,
-  kRepairRefusal,  ///< The reason, as text.
+  kRepairRefusal,    ///< The reason, as text.
+  kEpochIdsRequest,  ///< Answered like kRepairRequest, with a vector of EpochId.
 };
 
 struct Hello {

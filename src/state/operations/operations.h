@@ -9,6 +9,7 @@
 #include "wire/call_types.h"
 #include "wire/change_types.h"
 #include "wire/directory_lease_types.h"
+#include "wire/epoch_types.h"
 #include "wire/extensions.h"
 #include "wire/handoff_types.h"
 #include "wire/name_types.h"
@@ -38,6 +39,7 @@ namespace rangefs {
   X(TagCallArgs)                           \
   X(CancelCallArgs)                        \
   X(SetCallAgeArgs)                        \
+  X(CheckEpochArgs)                        \
   X(FindCallArgs)                          \
   X(SetNameFlagsArgs)                      \
   X(ExpectDirectoryArgs)                   \

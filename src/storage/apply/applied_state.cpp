@@ -75,6 +75,16 @@ std::vector<LogPosition> AppliedState::list_snapshot_positions() const {
   return positions;
 }
 
+std::vector<EpochId> AppliedState::list_epoch_ids(LogPosition position) const {
+  std::vector<EpochId> ids;
+  for (auto row = rows.get_versions().lower_bound({make_epoch_key(0), 0});
+       row != rows.get_versions().end() && make_epoch_key(0).covers(row->first.key); ++row) {
+    const auto id = decode_epoch_row(row->first.key, row->second.value);
+    if (id && rows.find_version(row->first.key, position) == &*row) ids.push_back(*id);
+  }
+  return ids;
+}
+
 PinnedPositions AppliedState::get_named_pins() const {
   const std::vector<LogPosition> positions = list_snapshot_positions();
   return {.snapshots = {positions.begin(), positions.end()}};

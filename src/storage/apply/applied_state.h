@@ -66,6 +66,8 @@ class AppliedState {
   [[nodiscard]] std::optional<uint64_t> find_file_size(FileId file_id) const;
   /// Of the named snapshots, ascending.
   [[nodiscard]] std::vector<LogPosition> list_snapshot_positions() const;
+  /// Ascending.
+  [[nodiscard]] std::vector<EpochId> list_epoch_ids(LogPosition position = kCurrentPosition) const;
   /// Without the open views.
   [[nodiscard]] PinnedPositions get_named_pins() const;
   /// The least ID from `file_id` on of a file with a block map or a history, or UINT64_MAX.

@@ -106,7 +106,12 @@ IoResult<> LogStoreImpl::recover() {
                                size_t length) { reader_->load_range(file_id, offset, length); }});
   log_ = &pipeline_->get_log();
   reader_ = std::make_unique<DataReader>(state_.files, *applied_, pipeline_->get_repairer());
-  return pipeline_->start().map([&] { convert_legacy_records(); });
+  RANGEFS_RETURN_IF_ERROR(pipeline_->start());
+  if (options_.role == StoreRole::kStandalone) {
+    record_epoch_id();
+    convert_legacy_records();
+  }
+  return {};
 }
 
 Timestamp LogStoreImpl::get_current_time() const {

@@ -16,6 +16,34 @@ LogPosition LogStoreImpl::put_lease_seconds(uint32_t lease_seconds) {
   return commit_operations(lock);
 }
 
+std::pair<EpochId, LogPosition> LogStoreImpl::record_epoch_id() {
+  Lock lock{*log_};
+  const uint64_t epoch = get_epoch(get_last_position());
+  if (const auto entry = state_.epoch_ids.find(epoch); entry != state_.epoch_ids.end()) {
+    return {entry->second, state_.epoch_id_position};
+  }
+  if (state_.epoch_ids.size() >= EpochHistory::kMaxEpochCount) {
+    operations_.erase_row(make_epoch_key(state_.epoch_ids.begin()->first));
+  }
+  const EpochId id = generate_epoch_id(epoch, options_.random_seed);
+  operations_.put_value(make_epoch_key(epoch), id.random_value);
+  return {id, commit_operations(lock)};
+}
+
+bool LogStoreImpl::has_epoch_id(const EpochId& id) const {
+  const Lock lock{*log_};
+  const auto entry = state_.epoch_ids.find(id.epoch);
+  return entry != state_.epoch_ids.end() && entry->second == id;
+}
+
+std::vector<EpochId> LogStoreImpl::list_epoch_ids() const {
+  const Lock lock{*log_};
+  std::vector<EpochId> ids;
+  ids.reserve(state_.epoch_ids.size());
+  for (const auto& [epoch, id] : state_.epoch_ids) ids.push_back(id);
+  return ids;
+}
+
 bool LogStoreImpl::lacks_parent(const MetadataKey& key) const {
   return key.child_id != 0 && state_.records.find_value({key.table, key.id}) == nullptr;
 }

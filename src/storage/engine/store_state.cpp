@@ -5,8 +5,16 @@
 namespace rangefs {
 namespace {
 
-bool apply_setting(StoreState& state, const Operation& operation) {
-  if (operation.kind != OperationKind::kPutRow) return false;
+bool apply_setting(StoreState& state, const Operation& operation, LogPosition position) {
+  if (operation.kind != OperationKind::kPutRow) {
+    const uint64_t epoch = operation.key.child_id;
+    return operation.key == make_epoch_key(epoch) && state.epoch_ids.erase(epoch) > 0;
+  }
+  if (const auto id = decode_epoch_row(operation.key, operation.bytes)) {
+    state.epoch_ids[id->epoch] = *id;
+    state.epoch_id_position = position;
+    return true;
+  }
   if (operation.key == kStoreIdKey) return decode_value(operation.bytes, state.store_id);
   if (operation.key == kNextFileIdKey) return decode_value(operation.bytes, state.next_file_id);
   return operation.key == kLeaseSecondsKey && decode_value(operation.bytes, state.lease_seconds);
@@ -36,7 +44,7 @@ IoResult<> StoreState::apply_operation(const Operation& operation, LogPosition p
   if ((key.table == MetadataTable::kFiles && files.apply_operation(operation, position)) ||
       (is_record_table(key.table) && records.apply_operation(operation)) ||
       (key.table == MetadataTable::kSnapshots && apply_snapshot_row(*this, operation)) ||
-      (key.table == MetadataTable::kSettings && apply_setting(*this, operation))) {
+      (key.table == MetadataTable::kSettings && apply_setting(*this, operation, position))) {
     return {};
   }
   return make_io_error(IoErrorKind::kCorrupt,

@@ -19,6 +19,8 @@ struct StoreState {
   std::array<uint8_t, 16> store_id{};  ///< Constant once the store is open.
   FileId next_file_id = kRootFileId + 1;
   uint32_t lease_seconds = 0;
+  absl::btree_map<uint64_t, EpochId> epoch_ids;  ///< By epoch.
+  LogPosition epoch_id_position = 0;  ///< Of the last one's mutation; 0 if a checkpoint has it.
   RecordIndex records;
   absl::btree_map<LogPosition, NamedSnapshot> snapshots;
 };

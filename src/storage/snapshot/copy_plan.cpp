@@ -4,8 +4,8 @@ namespace rangefs {
 
 namespace {
 
-/// After the rollback of a whole group, an epoch can run twice, from different random positions.
-/// `boundaries` has the first position of each of the receiver's epochs at an odd index.
+/// The epochs of versions up to 0.4.0 have no EpochId. Two runs of one start at different
+/// positions. `boundaries` has the first position of each of the receiver's epochs at an odd index.
 bool has_ambiguous_positions(const PinnedView& view, const std::vector<LogPosition>& boundaries) {
   const std::vector<LogPosition>& own_boundaries = view.get_epochs().boundaries;
   for (size_t index = 1; index + 1 < boundaries.size(); index += 2) {
@@ -34,6 +34,9 @@ CopyPlan::CopyPlan(AppliedState& state, Repairer& repairer) : state_(state) {
 IoResult<> CopyPlan::load_manifest(std::string_view manifest) {
   XdrReader reader{manifest};
   reader(receiver_);
+  const bool has_epoch_ids = receiver_.magic == ManifestHeader::kMagicWithEpochIds;
+  std::vector<EpochId> epoch_ids;
+  if (has_epoch_ids) reader(epoch_ids);
   std::vector<LogPosition> boundaries;
   while (!reader.get_remaining().empty()) {
     const auto entry = reader.read_value<ManifestEntry>();
@@ -43,11 +46,14 @@ IoResult<> CopyPlan::load_manifest(std::string_view manifest) {
       receiver_files_.emplace(entry.file_id, entry);
     }
   }
-  if (!reader.is_valid() || receiver_.magic != ManifestHeader::kMagic) {
+  if (!reader.is_valid() || (!has_epoch_ids && receiver_.magic != ManifestHeader::kMagic)) {
     return make_io_error(IoErrorKind::kInvalid,
-                         "the snapshot manifest is truncated or not of format version 2");
+                         "the snapshot manifest is truncated or not of format version 2 or 3");
   }
-  if (has_ambiguous_positions(get_view(), boundaries)) receiver_.store_id = {};
+  std::unique_lock lock{state_.mutex};
+  const bool has_other_history = have_diverged(epoch_ids, state_.list_epoch_ids());
+  lock.unlock();
+  if (has_other_history || has_ambiguous_positions(get_view(), boundaries)) receiver_.store_id = {};
   if (receiver_.position && !get_view().has_ancestor(*receiver_.position)) {
     receiver_.position.reset();
   }

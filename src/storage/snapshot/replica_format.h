@@ -11,6 +11,9 @@ namespace rangefs {
 /// What the receiver has. It is followed by one ManifestEntry for each file with data.
 struct ManifestHeader {
   static constexpr uint32_t kMagic = 0x52464d02;  // "RFM" and the version.
+  /// A vector of the receiver's EpochIds precedes the entries. Only a receiver that has some uses
+  /// it.
+  static constexpr uint32_t kMagicWithEpochIds = 0x52464d03;
 
   uint32_t magic = kMagic;
   std::array<uint8_t, 16> store_id{};
@@ -21,8 +24,7 @@ struct ManifestHeader {
 };
 
 struct ManifestEntry {
-  /// The entries with this ID are the receiver's `EpochHistory::boundaries` and last position. A
-  /// sender of 0.3.0 takes them for a file to discard.
+  /// The entries with this ID are the receiver's `EpochHistory::boundaries` and last position.
   static constexpr FileId kEpochBoundaryId = 0;
 
   FileId file_id = 0;
@@ -35,7 +37,7 @@ struct ManifestEntry {
 /// for each version of a file, oldest first.
 enum class ReplicaOperationKind : uint32_t {
   kDiscardFile = 1,  ///< FileId: all versions of its data.
-  kResetRows,        ///< EpochHistory. The store ID and the snapshots follow in the same chunk.
+  kResetRows,        ///< EpochHistory. The IDs and the snapshots follow in the same chunk.
   kPutRow,           ///< VersionKey, start position, value.
   kBeginVersion,     ///< FileId, start position, and the position of the data that it changes.
   kWriteBlocks,      ///< Offset, bytes.

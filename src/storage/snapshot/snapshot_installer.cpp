@@ -29,8 +29,11 @@ std::string encode_manifest(const AppliedState& state, bool keeps_files) {
     static_cast<void>(decode_value(row->second.value, header.store_id));
   }
   if (state.header.phase == Phase::kComplete) header.position = state.header.anchor.cursor.position;
+  const std::vector<EpochId> epoch_ids = state.list_epoch_ids();
+  if (!epoch_ids.empty()) header.magic = ManifestHeader::kMagicWithEpochIds;
   XdrWriter writer;
   writer(header);
+  if (!epoch_ids.empty()) writer(epoch_ids);
   for (const LogPosition position : state.header.epochs.boundaries) {
     writer(ManifestEntry{ManifestEntry::kEpochBoundaryId, position});
   }

@@ -76,6 +76,7 @@ class ReplicaReader final : public SnapshotReader {
       copy_row(AppliedState::Rows::copy_entry(*state_.rows.find_version(key, position)));
     };
     copy_key(kStoreIdKey);
+    for (const EpochId& id : state_.list_epoch_ids(position)) copy_key(make_epoch_key(id.epoch));
     for (const LogPosition snapshot_position : plan_->get_snapshot_positions()) {
       copy_key(make_snapshot_key(snapshot_position));
     }

@@ -2,8 +2,8 @@
 """A standby that restarts with a shorter primary lease breaks its earlier promise.
 
 primary_lease_milliseconds is changed from 10000 to 1000 in group.toml. The primary is cut off just
-before the standbys restart. --control restarts them without the change. With --from-release,
-0.4.0 runs until that restart.
+before b restarts, and c stays as its witness. --control restarts b without the change.
+With --from-release, 0.4.0 runs until that restart.
 """
 
 import sys
@@ -33,9 +33,8 @@ def run_test(group):
     if not IS_CONTROL:
         group.group_settings = ["primary_lease_milliseconds = 1000"]
         group.write_config("abc")
-    for name in "bc":
-        group.stop_members(name)
-        group.start_members(name)
+    group.stop_members("b")
+    group.start_members("b")
     primary = group.wait_for_primary("bc")
     with group.connect_client(primary) as client, client.open("ledger") as ledger:
         ledger.append(make_record("second"))

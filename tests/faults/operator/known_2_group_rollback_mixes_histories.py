@@ -2,8 +2,8 @@
 """All members and etcd are rolled back together; an increment must not continue the abandoned
 history.
 
-The documented probability is n / 2^38 after n changes, so this normally passes. --control omits the
-rollback. With --same-positions a shim forces the collision, and 0.3.0 writes the full backup.
+Positions collide with probability n / 2^38 after n changes. --control omits the rollback. With
+--same-positions a shim forces the collision.
 With --returning-replica it does too, and one member returns with the abandoned history.
 With --shifted the two histories start one position apart.
 """
@@ -34,7 +34,7 @@ def stop_group(group):
 
 def check_increment(workspace):
     has_returning_replica = "--returning-replica" in sys.argv
-    group = Group(workspace, "0.3.0" if "--same-positions" in sys.argv else "current").start()
+    group = Group(workspace, "current").start()
     agent = Agent(workspace)
     if "--same-positions" in sys.argv or has_returning_replica:
         library_path = workspace.get_path("constant_entropy.so")
@@ -65,8 +65,6 @@ def check_increment(workspace):
         os.rename(workspace.get_path("image", name), workspace.get_path(name))
     if "--shifted" in sys.argv:
         os.environ["SHIFTS_ENTROPY"] = "1"
-    for member in group.members:
-        member.version = "current"
     group.start()
     expected = write_records(b"2", [1] + [2] * 500)
     if has_returning_replica:

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "wire/call_types.h"
+#include "wire/epoch_types.h"
 #include "wire/extensions.h"
 #include "wire/handoff_types.h"
 #include "wire/prefetch_types.h"
@@ -69,6 +70,7 @@ std::optional<std::string> describe_operation(Op operation, XdrReader& reader) {
     case Op::kExchangeId: return skip(ExchangeIdArgs{}, "EXCHANGE_ID");
     case Op::kCancelCall: return skip(CancelCallArgs{}, "CANCEL_CALL");
     case Op::kSetCallAge: return skip(SetCallAgeArgs{}, "SET_CALL_AGE");
+    case Op::kCheckEpoch: return skip(CheckEpochArgs{}, "CHECK_EPOCH");
     case Op::kFindCall: return skip(FindCallArgs{}, "FIND_CALL");
     case Op::kFreeStateid: return skip(FreeStateidArgs{}, "FREE_STATEID");
     case Op::kGetAttr: return skip(GetAttrArgs{}, "GETATTR");

@@ -1,0 +1,31 @@
+#pragma once
+
+// CHECK_EPOCH (docs/protocol.md), which reveals the rollback of a server's store.
+
+#include <array>
+#include <optional>
+
+#include "wire/opcodes.h"
+
+namespace rangefs::nfs {
+
+/// Names one run of a server on its store.
+struct ServerEpoch {
+  uint64_t number = 0;
+  std::array<uint8_t, 16> random_value{};
+};
+
+/// The last operation of the compound with EXTENSIONS, because a server of 0.4.0 lacks it.
+struct CheckEpochArgs {
+  static constexpr Op kOp = Op::kCheckEpoch;
+  std::optional<ServerEpoch> previous;  ///< From this client's last result.
+};
+
+struct CheckEpochResult {
+  /// The store lacks `previous`, so it has lost acknowledged changes and may repeat their change
+  /// attributes.
+  bool is_rolled_back = false;
+  ServerEpoch current;
+};
+
+}  // namespace rangefs::nfs
