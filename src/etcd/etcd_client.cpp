@@ -8,6 +8,8 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "net/address.h"
+
 namespace rangefs {
 namespace {
 
@@ -48,6 +50,19 @@ json parse_response(const httplib::Response& response) {
                   body.contains("message") ? body["message"].get<std::string>() : response.body));
 }
 
+/// Unlike the library's constructor, also loads the intermediate certificates.
+std::unique_ptr<httplib::ClientImpl> create_tls_client(const Endpoint& address,
+                                                       const EtcdOptions& options) {
+  auto client = std::make_unique<httplib::SSLClient>(address.host, address.port);
+  if (options.certificate_file.empty()) return client;
+  SSL_CTX* context = client->ssl_context();
+  if (SSL_CTX_use_certificate_chain_file(context, options.certificate_file.c_str()) != 1 ||
+      SSL_CTX_use_PrivateKey_file(context, options.key_file.c_str(), SSL_FILETYPE_PEM) != 1) {
+    throw std::runtime_error("cannot load the client certificate");
+  }
+  return client;
+}
+
 }  // namespace
 
 EtcdClient::EtcdClient(EtcdOptions options, Duration timeout, size_t first_endpoint_index)
@@ -58,9 +73,13 @@ EtcdClient::EtcdClient(EtcdOptions options, Duration timeout, size_t first_endpo
 EtcdClient::~EtcdClient() = default;
 
 void EtcdClient::connect_endpoint(const std::string& endpoint) {
-  client_ =
-      std::make_unique<httplib::Client>(endpoint, options_.certificate_file, options_.key_file);
-  if (!client_->is_valid()) throw std::runtime_error("cannot load the client certificate");
+  const bool is_https = endpoint.starts_with("https://");
+  // The library's own URL parser refuses the letters of an IPv6 address.
+  const auto address =
+      parse_endpoint(endpoint.substr(endpoint.find("//") + 2), is_https ? 443 : 80);
+  if (!address) throw std::runtime_error(address.error().message);
+  client_ = is_https ? create_tls_client(*address, options_)
+                     : std::make_unique<httplib::ClientImpl>(address->host, address->port);
   if (!options_.ca_file.empty()) client_->set_ca_cert_path(options_.ca_file);
   client_->set_keep_alive(true);
   client_->set_tcp_nodelay(true);

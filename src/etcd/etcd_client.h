@@ -11,7 +11,7 @@
 #include "base/time.h"
 
 namespace httplib {
-class Client;
+class ClientImpl;
 struct Response;
 }  // namespace httplib
 
@@ -74,7 +74,7 @@ class EtcdClient {
   EtcdOptions options_;
   Duration timeout_;
   size_t endpoint_index_;
-  std::unique_ptr<httplib::Client> client_;
+  std::unique_ptr<httplib::ClientImpl> client_;
   std::string auth_token_;
 };
 

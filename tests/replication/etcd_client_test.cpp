@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "cli/group/local_group.h"
 #include "replication/test_group.h"
 #include "support/certificates.h"
@@ -82,6 +84,11 @@ TEST(EtcdClientTest, AuthenticatesBothSidesOverHttps) {
     return client.get_entry("/a").has_value();
   };
   ASSERT_TRUE(wait_until([&] { return can_read(files.ca_file, files); })) << etcd.get_output();
+  TestCertificateAuthority intermediate(&authority);
+  const TlsFiles chain = intermediate.issue_certificate("member");
+  std::ofstream(chain.certificate_file, std::ios::app)
+      << std::ifstream(intermediate.get_certificate_file()).rdbuf();
+  EXPECT_TRUE(can_read(files.ca_file, chain));
   EXPECT_FALSE(can_read(files.ca_file, {}));
   TestCertificateAuthority other_authority;
   EXPECT_FALSE(can_read(other_authority.issue_certificate("other").ca_file, files));

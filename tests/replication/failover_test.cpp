@@ -205,12 +205,14 @@ TEST(SwitchoverTest, MovesThePrimaryThroughEveryMemberUnderLoad) {
       return !std::regex_search(
           result.output, std::regex("not the primary|not an in-sync standby|cannot reach etcd"));
     }));
-    ASSERT_EQ(result.exit_code, 0) << result.output;
     if (group.wait_for_primary() != primary) ++move_count;
-    // The reported member was elected, although it may have yielded to a longer log since.
+    // The reported member has served. It is another one if the successor has yielded to its log.
     std::smatch match;
     ASSERT_TRUE(std::regex_search(result.output, match, std::regex("\\b[a-c]\\b")));
-    EXPECT_NE(match.str(), TestGroup::get_name(primary));
+    const bool is_successor = match.str() == TestGroup::get_name((primary + 1) % 3);
+    ASSERT_EQ(result.exit_code, is_successor ? 0 : 1) << result.output;
+    ASSERT_TRUE(is_successor || result.output.find("serves instead") != std::string::npos)
+        << result.output;
     EXPECT_TRUE(wait_until([&] {
       return group.get_process(primary).get_output().find(", primary " + match.str(),
                                                           output_size) != std::string::npos;

@@ -403,7 +403,6 @@ class AbandonedHistoryTest : public GroupDataTest, public testing::WithParamInte
       group_.get_etcd().kill();
       copy_directory(directory_.get_path("etcd"), group_.get_etcd().get_data_directory());
       group_.get_etcd().start();
-      // Copied directories wait for every member.
       group_.start_all();
       // A member whose log has a later epoch than etcd stays out.
       ASSERT_TRUE(wait_until([&] {

@@ -99,8 +99,10 @@ TEST_F(MembershipTest, AnOldImageOfAnInSyncDiskCatchesUpInsteadOfServing) {
   std::filesystem::rename(directory + ".old", directory);
   group_.start_member(standby);
   group_.start_member((standby + 1) % 3);
-  EXPECT_TRUE(wait_for_output((standby + 1) % 3, "may hold the only other copy"));
-  EXPECT_EQ(group_.get_status(standby)["primary"], TestGroup::get_name((standby + 1) % 3));
+  EXPECT_TRUE(wait_for_output((standby + 1) % 3, "the unreachable in-sync members"));
+  for (const size_t index : {standby, (standby + 1) % 3}) {
+    EXPECT_EQ(group_.get_status(index)["serving"], false);
+  }
   group_.start_all();
   expect_files_on_member(standby, 2);
 }

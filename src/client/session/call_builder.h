@@ -17,7 +17,7 @@ constexpr bool is_mutation(nfs::Op operation) {
       // Sessions, and the context of a call.
       kBindConnToSession, kCancelCall, kCreateSession, kDestroyClientid, kDestroySession,
       kExchangeId, kExtensions, kFindCall, kReclaimComplete, kSequence, kSetCallAge, kSetDeadline,
-      kSetGroups, kTagCall, kBeginResend, kExpectDirectory, kSetNameFlags,
+      kSetGroups, kTagCall, kBeginResend, kCheckEpoch, kExpectDirectory, kSetNameFlags,
       // Filehandles and reads.
       kAccess, kCommit, kGetAttr, kGetFh, kLookup, kLookupP, kPutFh, kPutRootFh, kRead, kReadDir,
       kReadLink, kRestoreFh, kSaveFh, kSeek, kVerify, kDescribeNamespace, kListReferrals,

@@ -108,7 +108,7 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
                       .protocol_version = options_.protocol_version,
                       .stall_fraction = load_.get_stall_fraction(),
                       .is_disk_verified = is_disk_verified_,
-                      .holds_lease = now < get_lease_deadline()};
+                      .holds_lease = may_serve() && now < get_lease_deadline()};
   if (primary_) {
     heartbeat.slow_members = list_slow_standbys(now);
   } else if (now < slow_handover_time_ + options_.timing.lease) {
@@ -281,6 +281,12 @@ std::optional<uint64_t> GroupMember::find_primary_position(TimePoint time, TimeP
     return std::nullopt;
   }
   return peer->disk.durable_position;
+}
+
+bool GroupMember::is_primary_serving(TimePoint now) const {
+  if (primary_) return may_serve() && now < get_lease_deadline();
+  const Heartbeat* peer = state_ ? find_reachable_peer(state_->primary, now) : nullptr;
+  return peer != nullptr && peer->holds_lease && peer->state && peer->state->epoch == state_->epoch;
 }
 
 Duration GroupMember::get_round_trip(const std::string& name, TimePoint now) const {

@@ -163,6 +163,8 @@ class GroupMember {
   /// A position that covers every entry that was acknowledged before `time`. Absent until the
   /// primary has reported since then, while it held its lease.
   [[nodiscard]] std::optional<uint64_t> find_primary_position(TimePoint time, TimePoint now) const;
+  /// Whether the primary of the current epoch, this member or a reachable one, may reply.
+  [[nodiscard]] bool is_primary_serving(TimePoint now) const;
   /// Why the group cannot serve, as far as this member knows. Empty if it knows no reason.
   [[nodiscard]] std::string describe_unavailability(TimePoint now) const;
   /// The members, this one included, whose disks or leases the next commit waits for. Empty if

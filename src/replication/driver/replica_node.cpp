@@ -94,7 +94,7 @@ void ReplicaNode::record_current_lease(const std::stop_token& stop_token) {
 void ReplicaNode::stop() {
   if (!network_) return;
   is_stopping_ = true;
-  static_cast<void>(switch_over({}));  // Fails on a standby, or if nobody can take over.
+  static_cast<void>(hand_over({}));  // Fails on a standby, or if nobody can take over.
   role_thread_ = {};
   record_thread_ = {};
   disk_->set_repair_source({});
@@ -273,6 +273,25 @@ IoResult<> ReplicaNode::run_primary(Epoch epoch, const std::stop_token& stop_tok
 }
 
 tl::expected<std::string, std::string> ReplicaNode::switch_over(const std::string& successor) {
+  RANGEFS_RETURN_IF_ERROR(hand_over(successor));
+  std::string primary;
+  const Duration timeout = config_.timing.disk_timeout + 3 * config_.timing.lease;
+  if (!coordinator_->wait_until({}, timeout, [&](const GroupMember& member) {
+        primary = member.get_state()->primary;
+        return member.is_primary_serving(BootClock::now());
+      })) {
+    return tl::make_unexpected(fmt::format("{} stepped down, but no member serves after {} ms",
+                                           name_, timeout / std::chrono::milliseconds{1}));
+  }
+  if (!successor.empty() && primary != successor) {
+    return tl::make_unexpected(
+        fmt::format("{} serves instead of {}; a longer log or an earlier version takes precedence",
+                    primary, successor));
+  }
+  return primary;
+}
+
+tl::expected<void, std::string> ReplicaNode::hand_over(const std::string& successor) {
   std::pair<Role, std::stop_source> current = coordinator_->get_role();
   const Role& role = current.first;
   if (role.kind != Role::Kind::kPrimary) {
@@ -291,16 +310,14 @@ tl::expected<std::string, std::string> ReplicaNode::switch_over(const std::strin
     successor_ = *selected;
   }
   current.second.request_stop();
-  std::string primary;
   const Duration timeout = 3 * config_.timing.lease;
   if (!coordinator_->wait_until({}, timeout, [&](const GroupMember& member) {
-        primary = member.get_state()->primary;
         return member.get_state()->epoch > role.epoch;
       })) {
     return tl::make_unexpected(fmt::format("{} stepped down, but no member took over within {} ms",
                                            name_, timeout / std::chrono::milliseconds{1}));
   }
-  return primary;
+  return {};
 }
 
 }  // namespace rangefs

@@ -49,8 +49,8 @@ class ReplicaNode {
   /// A primary hands over first, if it can. Idempotent. Calls must not overlap.
   void stop();
 
-  /// Hands over to the standby `successor` (if empty, to any), and waits until another member has
-  /// claimed the next epoch. Returns that member.
+  /// Hands over to the standby `successor` (if empty, to any), and returns the member that then
+  /// serves. Fails if none does, or another one than a given `successor`.
   tl::expected<std::string, std::string> switch_over(const std::string& successor);
   [[nodiscard]] GroupStatus get_status() { return coordinator_->get_status(); }
   [[nodiscard]] MemberList get_member_list() { return coordinator_->get_member_list(); }
@@ -65,6 +65,8 @@ class ReplicaNode {
 
  private:
   ReplicaNode() = default;
+  /// Steps down, and waits until the next epoch is claimed.
+  tl::expected<void, std::string> hand_over(const std::string& successor);
   void run_roles(const std::stop_token& stop_token);
   /// Lowers the lease in the MemberRecord once that of the previous process has ended.
   void record_current_lease(const std::stop_token& stop_token);

@@ -25,7 +25,10 @@ def run_test(group):
     with group.connect_client() as client:
         client.get_attributes("reports")
         client.make_directory("ledgers")
-    return True, "the group serves", f"{primary} serves"
+    # The earlier version takes the role back, which the command must not report as a success.
+    status = group.run_command(primary, "admin", "switchover", "--to=b").returncode
+    expected = "the group serves, and a switchover to the upgraded member fails"
+    return IS_CONTROL or status == 1, expected, f"{primary} serves; switchover {status=}"
 
 
 run_scenario(run_test)
