@@ -167,6 +167,32 @@ TEST_P(LockTest, SignalsEndOrRestartAWait) {
   EXPECT_EQ(restarted.finish_call(), 0);  // Neither cancelled waiter received the lock.
 }
 
+TEST_P(LockTest, DowngradeWithNewBytesChangesNothingUntilItsGrant) {
+  const auto holder = open_file(holder_path_);
+  const auto other = open_file(other_path_);
+  ASSERT_EQ(holder.try_lock(1), 0);
+  ASSERT_EQ(other.try_lock(2), 0);
+  struct flock lock {
+    .l_type = F_RDLCK, .l_len = 3 * kRecordSize
+  };
+  EXPECT_EQ(holder.agent.make_call(SYS_fcntl, {holder.descriptor, F_SETLK, &lock}), -EAGAIN);
+  EXPECT_EQ(other.try_lock(0), 0);
+  ASSERT_EQ(other.unlock_record(0), 0);
+  holder.agent.start_call(SYS_fcntl, {holder.descriptor, F_SETLKW, &lock});
+  EXPECT_TRUE(holder.agent.is_call_pending());
+  EXPECT_EQ(other.wait_for_lock(0), 0);
+  EXPECT_EQ(other.try_lock(1, F_RDLCK), -EAGAIN);
+  ASSERT_EQ(other.unlock_record(2), 0);
+  EXPECT_TRUE(holder.agent.is_call_pending());
+  EXPECT_EQ(other.try_lock(1, F_RDLCK), -EAGAIN);
+  ASSERT_EQ(other.unlock_record(0), 0);
+  ASSERT_EQ(holder.agent.finish_call(), 0);
+  for (const off_t record_index : {0, 1, 2}) {
+    EXPECT_EQ(other.try_lock(record_index), -EAGAIN);
+    EXPECT_EQ(other.try_lock(record_index, F_RDLCK), 0);
+  }
+}
+
 TEST_P(LockTest, OneOfTwoWaitersForEachOtherGetsADeadlockError) {
   const auto first = open_file(holder_path_);
   const auto first_index = open_file(first.agent, holder_path_ + ".index");

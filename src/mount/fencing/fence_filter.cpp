@@ -105,15 +105,7 @@ void FenceFilter::record_close(const FenceRequest& request, uint64_t owner_id) {
   const auto description = descriptions_.find(request.file_handle);
   if (description == descriptions_.end()) return;
   if (fence_.record_close(request.file_handle, owner_id)) schedule_report();
-  auto& lockers = description->second.lockers;
-  remove_lockers(lockers.erase(owner_id));
-  if (lockers.empty()) return;
-  const auto closer = get_recent_process_status(request.thread_id);
-  for (const auto& [locker_id, locker] : lockers) {
-    if (closer && closer->process_id == locker.process_id) {
-      transferred_locks_.emplace(request.file_handle, locker.process_id);
-    }
-  }
+  remove_lockers(description->second.lockers.erase(owner_id));
 }
 
 void FenceFilter::remove_description(uint64_t file_handle) {
@@ -121,9 +113,6 @@ void FenceFilter::remove_description(uint64_t file_handle) {
   if (!description) return;
   if (fence_.remove_description(file_handle)) schedule_report();
   remove_lockers(description.mapped().lockers.size());
-  for (const auto& [owner_id, locker] : description.mapped().lockers) {
-    transferred_locks_.erase({file_handle, locker.process_id});
-  }
   const auto file_handles = file_handles_by_inode_.find(description.mapped().inode.get());
   file_handles->second.erase(file_handle);
   if (file_handles->second.empty()) file_handles_by_inode_.erase(file_handles);
@@ -176,12 +165,6 @@ void FenceFilter::record_lock_request(uint64_t file_handle, const client::File& 
     locker.is_revoked = true;
     fence_.revoke_description(file_handle);
   }
-}
-
-bool FenceFilter::has_transferred_lock(pid_t process_id) {
-  const std::lock_guard lock{mutex_};
-  return std::ranges::any_of(transferred_locks_,
-                             [&](const auto& entry) { return entry.second == process_id; });
 }
 
 void FenceFilter::handle_lost_file(const client::Event& event) {

@@ -48,9 +48,6 @@ class FenceFilter final : public RequestFilter {
   /// For a lock that was just granted. True means that it is being released, and the call must
   /// fail.
   [[nodiscard]] bool release_if_revoked(uint64_t file_handle, client::LockOwner owner);
-  /// Whether the process has closed a descriptor of a description that is still open, and through
-  /// which it has requested an OFD lock or a flock. Another process may then release that lock.
-  [[nodiscard]] bool has_transferred_lock(pid_t process_id);
 
   /// Whether a write or another change of the file, during which the kernel keeps it locked, has
   /// been pending since before `time`.
@@ -103,8 +100,6 @@ class FenceFilter final : public RequestFilter {
   std::vector<RevokedProcess> revoked_processes_;
   absl::flat_hash_map<uint64_t, Description> descriptions_;  ///< By file handle.
   absl::flat_hash_map<const Inode*, absl::flat_hash_set<uint64_t>> file_handles_by_inode_;
-  /// The descriptions of `has_transferred_lock`, with their lockers.
-  absl::flat_hash_set<std::pair<uint64_t, pid_t>> transferred_locks_;
   size_t locker_count_ = 0;
   bool has_published_locker_ = false;
   bool is_report_scheduled_ = false;

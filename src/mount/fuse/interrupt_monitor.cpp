@@ -50,9 +50,13 @@ InterruptMonitor::Entry* InterruptMonitor::find_entry(Ticket ticket) {
   return is_current ? &entry->second : nullptr;
 }
 
-void InterruptMonitor::set_request_id(Ticket ticket, client::RequestId request_id) {
+void InterruptMonitor::set_cancel_action(Ticket ticket, std::function<void()> action) {
   const std::lock_guard lock(mutex_);
-  if (Entry* entry = find_entry(ticket)) entry->request_id = request_id;
+  if (Entry* entry = find_entry(ticket)) entry->cancel_action = std::move(action);
+}
+
+void InterruptMonitor::set_request_id(Ticket ticket, client::RequestId request_id) {
+  set_cancel_action(ticket, [this, request_id] { client_.cancel(request_id); });
 }
 
 bool InterruptMonitor::try_begin_change(Ticket ticket) {
@@ -123,7 +127,7 @@ void InterruptMonitor::run_thread() {
       }
       if (entry.policy == InterruptPolicy::kCancelOnSignal ||
           entry.policy == InterruptPolicy::kCancelOnKill) {
-        client_.cancel(entry.request_id);
+        if (entry.cancel_action) entry.cancel_action();
       } else if (try_abandon_request({request, entry.serial_number})) {
         fuse_reply_err(request, EINTR);
       }

@@ -15,7 +15,7 @@ namespace rangefs::mount {
 /// Programs do not expect EINTR from file I/O, so only lock requests end on a handled signal; the
 /// kernel restarts those under SA_RESTART.
 enum class InterruptPolicy : uint8_t {
-  kCancelOnSignal,  ///< Any signal cancels the client request, whose callback then replies.
+  kCancelOnSignal,  ///< Any signal runs the cancel action, which causes the reply.
   kCancelOnKill,    ///< The same, but only for a fatal signal.
   kAbandonOnKill,   ///< On a fatal signal the monitor replies, and the result is discarded.
   /// The same, but only while the request's replica group is disconnected.
@@ -40,7 +40,10 @@ class InterruptMonitor {
                                      uint32_t group_index = 0);
   /// For `ClientOptions::on_event`.
   void handle_event(const client::Event& event);
-  /// Names the client request to cancel. Does nothing if the request has finished.
+  /// `action` runs on the monitor's thread, repeatedly until the request has finished, and can run
+  /// once after that. Does nothing if the request has finished.
+  void set_cancel_action(Ticket ticket, std::function<void()> action);
+  /// The same for an action that cancels a client request.
   void set_request_id(Ticket ticket, client::RequestId request_id);
   /// A stop is requested when the request is finished or abandoned.
   [[nodiscard]] std::stop_token get_stop_token(Ticket ticket);
@@ -68,7 +71,7 @@ class InterruptMonitor {
     InterruptPolicy policy{};
     pid_t thread_id = 0;
     uint32_t group_index = 0;
-    client::RequestId request_id{};
+    std::function<void()> cancel_action{};
     bool is_interrupted = false;
     bool has_begun_change = false;
     std::stop_source stop_source{std::nostopstate};

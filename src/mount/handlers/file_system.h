@@ -292,11 +292,6 @@ class FileSystem {
   /// The grant revalidates `inode`, unless that is null.
   void acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& handle, const client::File& file,
                     const client::LockRequest& lock, const PendingLock& pending);
-  /// Replies to `request` once the kernel's copies of sizes and pages are current. If that fails,
-  /// it unlocks the bytes that the grant has added.
-  void reply_grant(fuse_req_t request, Inode& inode, OpenHandle& handle,
-                   const client::LockRequest& lock, client::Grantor grantor,
-                   const PendingLock& pending);
   /// With a `caller`, it first opens the file again for reading and writing.
   void acquire_flock(fuse_req_t request, Inode& inode, OpenHandle& handle,
                      const client::LockRequest& lock, const client::Caller& caller);

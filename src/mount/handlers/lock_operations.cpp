@@ -8,6 +8,7 @@
 #include <sys/file.h>
 
 #include "mount/handlers/file_system.h"
+#include "mount/handlers/lock_acquisition.h"
 #include "mount/process/call_arguments.h"
 #include "mount/process/thread_status.h"
 
@@ -17,8 +18,7 @@ namespace {
 constexpr uint64_t kMaximumOffset = std::numeric_limits<off_t>::max();
 /// The kernel's owner IDs are scrambled 64-bit values, so small ones are free.
 constexpr client::LockOwner kWalIndexOwner{.id = 2};
-/// A wait with a timeout is never reported as a deadlock, which flock has no error for. It is
-/// also for a process whose locks another one can release.
+/// A wait with a timeout is never reported as a deadlock, which flock has no error for.
 constexpr client::Timeout kFlockTimeout = std::chrono::years{100};
 
 /// The ID 0 would mean a File's private owner.
@@ -57,20 +57,6 @@ struct flock make_flock(const client::ConflictingLock& conflict) {
   return lock;
 }
 
-/// A revalidation can outlast the lease. Calls `finish` with 0 once the locks of `file` are within
-/// their lease deadline, or with an errno if they are lost.
-void confirm_grant(client::Client& client, const client::File& file,
-                   const std::function<void(int)>& finish) {
-  constexpr Duration kPollInterval = std::chrono::milliseconds{50};
-  if (BootClock::now().time_since_epoch() < file.get_lease_deadline()) return finish(0);
-  // Only the error matters: the call fails if the file is lost or closed, or the client shut down.
-  file.commit_async([=, &client](const client::Result<void>& result) {
-    if (!result) return finish(client::get_errno(result.error()));
-    client.call_after(Duration{kPollInterval},
-                      [=, &client] { confirm_grant(client, file, finish); });
-  });
-}
-
 }  // namespace
 
 void FileSystem::test_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info,
@@ -105,10 +91,8 @@ FileSystem::PendingLock FileSystem::add_pending_lock(fuse_req_t request, Inode& 
                                                      const client::LockRequest& lock) {
   std::shared_ptr<LockOwnerTable> owners{inode.shared_from_this(), &inode.lock_owners};
   const OpenPredictor::Thread thread = get_thread(request);
-  description_locks_->record_request(
-      reinterpret_cast<uint64_t>(&handle),
-      {owners, inode.inode_number, handle.process_id, handle.open_time}, lock.owner.id,
-      thread.process_id, thread.thread_id);
+  description_locks_->record_request(reinterpret_cast<uint64_t>(&handle), owners, lock.owner.id,
+                                     thread.process_id, thread.thread_id);
   return std::make_shared<LockOwnerTable::Request>(std::move(owners), handle, lock,
                                                    thread.thread_id);
 }
@@ -116,88 +100,10 @@ FileSystem::PendingLock FileSystem::add_pending_lock(fuse_req_t request, Inode& 
 void FileSystem::acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& handle,
                               const client::File& file, const client::LockRequest& lock,
                               const PendingLock& pending) {
-  if (pending->is_cancelled()) {
-    pending->record_failure();
-    return static_cast<void>(fuse_reply_err(request, EBADF));
-  }
-  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnSignal);
-  const auto file_handle = reinterpret_cast<uint64_t>(&handle);
-  fence_.record_lock_request(file_handle, file, lock.owner);
-  const auto reply = [=, this, &handle](const client::Result<client::Grantor>& result) {
-    interrupts_.finish_request(ticket);
-    // The close of a duplicate during the wait has removed the owner's record.
-    if (result) fence_.record_lock_request(file_handle, file, lock.owner);
-    if (!result || fence_.release_if_revoked(file_handle, lock.owner)) {
-      pending->record_failure();
-      const int error_number = result ? EIO : client::get_errno(result.error());
-      return static_cast<void>(
-          fuse_reply_err(ticket.request, pending->is_cancelled() ? EBADF : error_number));
-    }
-    if (inode != nullptr) {
-      inode->exclusive_locks.record_change(lock.owner.id, lock.range,
-                                           lock.type == client::LockType::kExclusive);
-      return reply_grant(ticket.request, *inode, handle, lock, *result, pending);
-    }
-    pending->record_grant();
-    fuse_reply_err(ticket.request, 0);
-  };
-  const client::RequestId request_id = file.lock_async(lock, reply);
-  interrupts_.set_request_id(ticket, request_id);
-  pending->set_request_id(request_id);
-  if (pending->is_cancelled()) client_.cancel(request_id);
-}
-
-void FileSystem::reply_grant(fuse_req_t request, Inode& inode, OpenHandle& handle,
-                             const client::LockRequest& lock, client::Grantor grantor,
-                             const PendingLock& pending) {
-  const bool is_local = grantor == client::Grantor::kLocal;
-  const uint64_t serial = handle.file.get_delegation_serial();
-  // Another client can extend the file without recalling a range.
-  const auto [offset, length] = lock.range;
-  const bool may_have_unreported_size =
-      is_local && !handle.file.is_delegated() &&
-      (length == client::kToEndOfFile || inode.kernel_size.may_be_within(offset, offset + length));
-  if (is_local && serial == handle.validated_serial && !may_have_unreported_size &&
-      !revalidator_.has_pending_update()) {
-    pending->record_grant();
-    return reply_status(request, {});
-  }
-  const Revalidator::Grant grant{inode.shared_from_this(),
-                                 static_cast<pid_t>(lock.owner.process_id), handle.process_id,
-                                 may_have_unreported_size};
-  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
-  const auto reply = [=, this, &handle](int error_number) {
-    if (!interrupts_.finish_request(ticket)) return;
-    if (error_number == 0 && is_local) handle.validated_serial = serial;
-    const auto added_ranges =
-        error_number == 0 ? std::vector<client::Range>{} : pending->list_added_ranges();
-    const auto upgraded_ranges =
-        error_number == 0 ? std::vector<client::Range>{} : pending->list_upgraded_ranges();
-    error_number == 0 ? pending->record_grant() : pending->record_failure();
-    const auto unlocks = std::make_shared<CompletionGroup>(
-        [=](int /*result*/) { fuse_reply_err(request, error_number); });
-    for (const client::Range range : added_ranges) {
-      grant.inode->exclusive_locks.record_change(lock.owner.id, range, /*is_exclusive=*/false);
-      handle.file.unlock_async(range, lock.owner,
-                               [unlocks](const client::Result<void>& /*result*/) {});
-    }
-    for (const client::Range range : upgraded_ranges) {
-      grant.inode->exclusive_locks.record_change(lock.owner.id, range, /*is_exclusive=*/false);
-      handle.file.lock_async({.range = range,
-                              .type = client::LockType::kShared,
-                              .owner = lock.owner,
-                              .timeout = client::kNoWait},
-                             [unlocks](const client::Result<client::Grantor>& /*result*/) {});
-    }
-  };
-  const auto finish = [this, reply](int error_number) {
-    if (error_number == 0) return reply(0);
-    // On the request loop, no new request of the owner can precede the unlock.
-    client_.call_after({}, [=] { reply(error_number); });
-  };
-  revalidator_.revalidate_files(grant, [=, this, file = handle.file](int error_number) {
-    error_number == 0 ? confirm_grant(client_, file, finish) : finish(error_number);
-  });
+  std::make_shared<LockAcquisition>(
+      LockAcquisition::Services{client_, interrupts_, revalidator_, fence_},
+      LockAcquisition::Call{request, inode, handle, file, lock, pending})
+      ->start_attempt();
 }
 
 void FileSystem::call_when_written_back(fuse_req_t request, WriteBackCall call, Inode& inode,
@@ -227,7 +133,6 @@ void FileSystem::set_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info
     return wal_shift != 0 ? unlock() : call_when_written_back(request, call, inode, unlock);
   }
   change.timeout = should_wait != 0 ? client::kWaitForever : client::kNoWait;
-  if (should_wait != 0 && fence_.has_transferred_lock(lock->l_pid)) change.timeout = kFlockTimeout;
   const auto pending = add_pending_lock(request, inode, handle, change);
   const TimePoint start_time = BootClock::now();
   if (wal_shift != 0) {
@@ -320,10 +225,11 @@ void FileSystem::flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_in
   const OpenHandle& handle = files_.get_handle(info);
   const bool may_release_locks = handle.flock_owner_id != 0 || !inode.lock_owners.is_empty();
   const client::LockOwner owner{get_owner_id(info)};
-  // The kernel would fail these calls after their grant, and send no unlock.
+  // The kernel would fail these calls after their grant, and send no unlock. The close of a
+  // duplicate sends the same request, so an untraceable caller's wait ends in both cases.
   for (const client::RequestId request_id :
        inode.lock_owners.cancel_requests(owner.id, handle, [&](pid_t thread_id) {
-         return is_locking_closed_descriptor(thread_id, inode.inode_number);
+         return may_lock_closed_descriptor(thread_id, inode.inode_number);
        })) {
     client_.cancel(request_id);
   }

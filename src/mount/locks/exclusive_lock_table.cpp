@@ -3,9 +3,16 @@
 #include <algorithm>
 
 namespace rangefs::mount {
+namespace {
+
+uint64_t get_end_offset(client::Range range) {
+  return range.offset + std::min(range.length, UINT64_MAX - range.offset);
+}
+
+}  // namespace
 
 void ExclusiveLockTable::record_change(uint64_t owner_id, client::Range range, bool is_exclusive) {
-  const uint64_t end_offset = range.offset + std::min(range.length, UINT64_MAX - range.offset);
+  const uint64_t end_offset = get_end_offset(range);
   const std::lock_guard lock(mutex_);
   auto& ranges = ranges_by_owner_[owner_id];
   for (const uint64_t boundary : {range.offset, end_offset}) {
@@ -21,6 +28,27 @@ void ExclusiveLockTable::record_change(uint64_t owner_id, client::Range range, b
 bool ExclusiveLockTable::has_lock(uint64_t owner_id) const {
   const std::lock_guard lock(mutex_);
   return ranges_by_owner_.contains(owner_id);
+}
+
+std::vector<client::Range> ExclusiveLockTable::list_other_ranges(uint64_t owner_id,
+                                                                 client::Range range) const {
+  const uint64_t end_offset = get_end_offset(range);
+  const std::lock_guard lock(mutex_);
+  const auto owner = ranges_by_owner_.find(owner_id);
+  if (owner == ranges_by_owner_.end()) return {range};
+  std::vector<client::Range> other_ranges;
+  uint64_t offset = range.offset;
+  auto held = owner->second.upper_bound(offset);
+  if (held != owner->second.begin()) --held;
+  for (; held != owner->second.end() && held->first < end_offset; ++held) {
+    if (offset < held->first) other_ranges.push_back({offset, held->first - offset});
+    offset = std::max(offset, held->second);
+  }
+  if (offset < end_offset) {
+    other_ranges.push_back(
+        {offset, end_offset == UINT64_MAX ? client::kToEndOfFile : end_offset - offset});
+  }
+  return other_ranges;
 }
 
 bool ExclusiveLockTable::remove_owner(uint64_t owner_id) {

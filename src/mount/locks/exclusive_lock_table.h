@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 #include <utility>
+#include <vector>
 
 #include "rangefs/types.h"
 
@@ -14,6 +15,9 @@ class ExclusiveLockTable {
   /// Call after a grant or an unlock.
   void record_change(uint64_t owner_id, client::Range range, bool is_exclusive);
   [[nodiscard]] bool has_lock(uint64_t owner_id) const;
+  /// The parts of `range` on which the owner has no exclusive lock.
+  [[nodiscard]] std::vector<client::Range> list_other_ranges(uint64_t owner_id,
+                                                             client::Range range) const;
   /// Returns whether the owner had a lock.
   bool remove_owner(uint64_t owner_id);
 

@@ -128,6 +128,10 @@ void LockOwnerTable::record_unlock(uint64_t owner_id, client::Range range) {
     entry->second.granted_ranges.release_lock(handle_id, convert_range(range));
     entry->second.shared_ranges.release_lock(handle_id, convert_range(range));
   }
+  for (Request* request : entry->second.pending_requests) {
+    if (request->use_.range.overlaps(convert_range(range)))
+      request->has_overlapping_release_ = true;
+  }
 }
 
 void LockOwnerTable::record_close(uint64_t owner_id) {
@@ -135,6 +139,7 @@ void LockOwnerTable::record_close(uint64_t owner_id) {
   const auto entry = owners_.extract(owner_id);
   if (!entry) return;
   for (Request* request : entry.mapped().pending_requests) {
+    request->has_overlapping_release_ = true;
     Owner& owner = owners_[owner_id];
     owner.handles.insert(request->use_.owner);
     owner.pending_requests.push_back(request);

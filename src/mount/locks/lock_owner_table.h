@@ -34,6 +34,9 @@ class LockOwnerTable {
 
     void set_request_id(client::RequestId request_id) { request_id_ = request_id; }
     [[nodiscard]] bool is_cancelled() const { return is_cancelled_; }
+    /// Whether the owner has released a part of the range since `reset_release_flag`.
+    [[nodiscard]] bool has_overlapping_release() const { return has_overlapping_release_; }
+    void reset_release_flag() { has_overlapping_release_ = false; }
     void record_grant();
     void record_failure();
     /// The parts of its range that the owner's other requests neither hold nor await.
@@ -55,6 +58,7 @@ class LockOwnerTable {
     pid_t thread_id_;
     std::atomic<client::RequestId> request_id_{};
     std::atomic<bool> is_cancelled_ = false;
+    std::atomic<bool> has_overlapping_release_ = false;
   };
 
   struct Release {

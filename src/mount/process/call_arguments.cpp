@@ -11,6 +11,7 @@
 
 #include "base/unique_fd.h"
 #include "mount/process/isolated_call.h"
+#include "mount/process/system_call.h"
 #include "mount/process/thread_status.h"
 
 namespace rangefs::mount {
@@ -53,25 +54,25 @@ std::vector<size_t> list_changed_path_indexes(const SystemCall& call) {
   }
 }
 
-}  // namespace
-
-bool is_locking_description(pid_t thread_id) {
-  const SystemCall call = read_system_call(thread_id);
+bool is_posix_lock(const SystemCall& call) {
   const auto command = static_cast<int>(call.arguments[1]);
-  return call.number == SYS_flock ||
-         (call.number == SYS_fcntl && (command == F_OFD_SETLK || command == F_OFD_SETLKW));
+  return call.number == SYS_fcntl && (command == F_SETLK || command == F_SETLKW);
 }
 
-bool is_locking_closed_descriptor(pid_t thread_id, ino_t inode_number) {
+}  // namespace
+
+bool is_requesting_posix_lock(pid_t thread_id) {
+  return is_posix_lock(read_system_call(thread_id));
+}
+
+bool may_lock_closed_descriptor(pid_t thread_id, ino_t inode_number) {
   if (!has_mapped_program(thread_id)) return false;
   const SystemCall call = read_system_call(thread_id);
-  const auto command = static_cast<int>(call.arguments[1]);
-  if (call.number != SYS_fcntl || (command != F_SETLK && command != F_SETLKW)) return false;
+  if (!is_posix_lock(call)) return call.number == SystemCall::kUnknown;
   const auto path = fmt::format("/proc/{}/fd/{}", thread_id, static_cast<int>(call.arguments[0]));
   struct statx status {};
-  return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0
-             ? status.stx_ino != inode_number
-             : errno == ENOENT;
+  return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0 ||
+         status.stx_ino != inode_number;
 }
 
 bool is_changing_entry(pid_t thread_id, const std::string& name) {

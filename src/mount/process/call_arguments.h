@@ -1,7 +1,7 @@
 #pragma once
 
-// What a FUSE request does not say about its lock call or path. Each function returns false if this
-// process may not trace the thread, which must be waiting for a reply.
+// What a FUSE request does not say about its lock call or path. The thread must be waiting for a
+// reply. If this process may not trace it, the `may_` functions return true, and the others false.
 
 #include <sys/types.h>
 
@@ -9,10 +9,10 @@
 
 namespace rangefs::mount {
 
-/// Whether the thread requests an OFD lock or a flock.
-[[nodiscard]] bool is_locking_description(pid_t thread_id);
-/// Whether it requests a POSIX lock through a descriptor that no longer refers to `inode_number`.
-[[nodiscard]] bool is_locking_closed_descriptor(pid_t thread_id, ino_t inode_number);
+/// Whether the thread waits in F_SETLK or F_SETLKW.
+[[nodiscard]] bool is_requesting_posix_lock(pid_t thread_id);
+/// Whether it does so through a descriptor that no longer refers to `inode_number`.
+[[nodiscard]] bool may_lock_closed_descriptor(pid_t thread_id, ino_t inode_number);
 
 /// Whether its call adds, removes or renames an entry called `name`. The kernel does not repeat
 /// that LOOKUP after ESTALE. Accesses the process's memory.

@@ -3,11 +3,10 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
-#include "mount/process/thread_status.h"
+#include "mount/process/system_call.h"
 
 namespace rangefs::mount {
 
-// No call of a 32-bit program with one of these numbers changes a file.
 bool is_in_read_only_call(pid_t thread_id) {
   const SystemCall call = read_system_call(thread_id);
   switch (call.number) {

@@ -17,40 +17,14 @@
 #include <fstream>
 #include <map>
 #include <sstream>
-#include <thread>
 
 #include "base/process_status.h"
 #include "base/unique_fd.h"
 #include "mount/process/isolated_call.h"
+#include "mount/process/system_call.h"
 
 namespace rangefs::mount {
 namespace {
-
-/// Gives a read or write of the i386 ABI its native number and offset. The native calls with these
-/// numbers cause no direct READ or WRITE.
-void convert_32_bit_call([[maybe_unused]] SystemCall& call) {
-#ifdef __x86_64__
-  static constexpr std::array<std::pair<int, int>, 11> kNativeNumbers{{{3, SYS_read},
-                                                                       {4, SYS_write},
-                                                                       {145, SYS_readv},
-                                                                       {146, SYS_writev},
-                                                                       {180, SYS_pread64},
-                                                                       {181, SYS_pwrite64},
-                                                                       {245, SYS_io_submit},
-                                                                       {333, SYS_preadv},
-                                                                       {334, SYS_pwritev},
-                                                                       {378, SYS_preadv2},
-                                                                       {379, SYS_pwritev2}}};
-  for (const auto& [number, native_number] : kNativeNumbers) {
-    if (number != call.number) continue;
-    call.number = native_number;
-    call.is_32_bit = true;
-    for (uint64_t& argument : call.arguments) argument &= UINT32_MAX;
-    call.arguments[3] |= call.arguments[4] << 32;
-    return;
-  }
-#endif
-}
 
 /// Empty if the thread's memory cannot be read.
 template <typename Element>
@@ -244,30 +218,6 @@ bool refresh_size_at(const std::string& path, ino_t inode_number) {
 }
 
 }  // namespace
-
-SystemCall read_system_call(pid_t thread_id) {
-  // The file reads "running" until the thread has gone to sleep after queuing its request.
-  constexpr int kMaxAttemptCount = 100'000;
-  const UniqueFd file(
-      open(fmt::format("/proc/{}/syscall", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
-  SystemCall call;
-  for (int attempt = 0; file && attempt < kMaxAttemptCount; ++attempt) {
-    std::array<char, 256> text{};
-    if (pread(file.get(), text.data(), text.size() - 1, 0) <= 0) break;
-    if (text[0] == 'r') {
-      std::this_thread::yield();
-      continue;
-    }
-    char* position = nullptr;
-    call.number = static_cast<int>(std::strtol(text.data(), &position, 10));
-    for (uint64_t& argument : call.arguments) argument = std::strtoull(position, &position, 16);
-    // A worker of io_uring shows the call of the thread that created it, but no stack pointer.
-    if (std::strtoull(position, nullptr, 16) == 0) return {};
-    convert_32_bit_call(call);
-    break;
-  }
-  return call;
-}
 
 bool has_fatal_signal(pid_t thread_id) {
   const StatusFile status{thread_id};

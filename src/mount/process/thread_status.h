@@ -5,7 +5,6 @@
 
 #include <sys/types.h>
 
-#include <array>
 #include <cstdint>
 #include <optional>
 #include <set>
@@ -15,15 +14,6 @@
 #include "base/time.h"
 
 namespace rangefs::mount {
-
-struct SystemCall {
-  int number = -1;
-  std::array<uint64_t, 6> arguments{};
-  bool is_32_bit = false;
-};
-
-/// The call in which the thread waits. Its number is -1 if this process may not trace the thread.
-[[nodiscard]] SystemCall read_system_call(pid_t thread_id);
 
 /// Whether a signal is pending for the thread that will terminate its process on delivery.
 [[nodiscard]] bool has_fatal_signal(pid_t thread_id);

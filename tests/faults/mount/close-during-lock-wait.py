@@ -4,11 +4,10 @@
 The process has two descriptors of the file. With --control the close precedes the wait.
 By default the waiter's descriptor is closed: its call fails, and must leave no lock.
 With --mapping the other one is closed: the lock's final close must write a mapping back.
-With --signal a signal ends the wait on the closed one: a lock that a third thread was granted
-through the other descriptor after the close must stay.
+With --signal the wait on the closed one ends, by the close or else by a signal: a lock that a third
+thread was granted through the other descriptor after the close must stay.
 With --duplicate the closed descriptor has a duplicate, which keeps its description open.
-With --untraceable the process is outside the mount's PID namespace, so the wait on a closed
-descriptor continues until its grant. --signal needs such a wait, and implies that option.
+With --untraceable the process is outside the mount's PID namespace. --signal implies that.
 With --close-duplicate only a duplicate is closed: the call must succeed, and keep its lock.
 """
 
@@ -87,7 +86,9 @@ def check_other_lock(deployment, worker, holder):
     if IS_CONTROL:
         worker.check_code("os.close(second)")
     worker.check_code("lock_second = lambda: set_lock(second, fcntl.F_WRLCK, 1, 1)")
-    worker.check_code("thread = threading.Thread(target=get_outcome, args=[lock_second])")
+    worker.check_code("may_exit = threading.Event()")
+    worker.check_code("run_thread = lambda: (get_outcome(lock_second), may_exit.wait())")
+    worker.check_code("thread = threading.Thread(target=run_thread)")
     worker.check_code("thread.start()")
     if not IS_CONTROL:
         path = f"/proc/{worker.run_code('thread.native_id')}/wchan"
@@ -97,7 +98,7 @@ def check_other_lock(deployment, worker, holder):
     worker.check_code("wait.result()")
     if not IS_CONTROL:
         worker.check_code("signal.pthread_kill(thread.ident, signal.SIGUSR1)")
-    worker.check_code("thread.join()")
+    worker.check_code("may_exit.set(); thread.join()")
     competitor = Worker(deployment, pass_fds=[holder])
     outcome = competitor.run_code(f"set_lock({holder}, fcntl.F_WRLCK, 0, 1)", timeout=5)
     return "conflicting lock: timeout", f"conflicting lock: {outcome}"
