@@ -119,8 +119,44 @@ TEST_F(AppendTest, CallerOutsideThePidNamespaceAppendsUnderALock) {
   EXPECT_EQ(read_text_file(other_path_), "head....!");
   // Another client may extend the file outside the lock.
   write_text_file(other_path_, "head....!..tail");
+  ASSERT_EQ(write_with_flags(file_.get(), "AA", 0, 9), -1);
+  ASSERT_EQ(errno, EINTR);
+  ASSERT_EQ(read_text_file(other_path_), "head....!..tail");
   ASSERT_EQ(write_with_flags(file_.get(), "AA", 0, 9), 2);
   EXPECT_EQ(read_text_file(other_path_), "head....!AAtail");
+}
+
+TEST_F(AppendTest, LockedAppendWithUnknownFlagsOverwritesNoOtherAppend) {
+  start_mounts(PidNamespace::kPrivate);
+  ASSERT_EQ(flock(file_.get(), LOCK_EX), 0);
+  write_text_file(other_path_, "head..tail");
+  ASSERT_EQ(write_with_flags(file_.get(), "!", RWF_APPEND), -1);
+  ASSERT_EQ(errno, EINTR);
+  ASSERT_EQ(write_with_flags(file_.get(), "!", RWF_APPEND), 1);
+  EXPECT_EQ(read_text_file(other_path_), "head..tail!");
+}
+
+TEST_F(AppendTest, WriteWithUnknownFlagsAtAFormerEndSucceedsAfterALockOrAnOpen) {
+  start_mounts(PidNamespace::kPrivate);
+  const UniqueFd other(open(other_path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  ASSERT_EQ(write(other.get(), "....", 4), 4);
+  ASSERT_EQ(flock(file_.get(), LOCK_EX), 0);
+  EXPECT_EQ(pwrite(file_.get(), "L", 1, 4), 1);
+  file_ = {};
+  ASSERT_EQ(write(other.get(), "....", 4), 4);
+  file_ = UniqueFd{open(path_.c_str(), O_WRONLY | O_CLOEXEC)};
+  EXPECT_EQ(pwrite(file_.get(), "O", 1, 8), 1);
+  EXPECT_EQ(read_text_file(other_path_), "headL...O...");
+}
+
+TEST_F(AppendTest, NoAppendAtTheKernelsStaleSizeOverwrites) {
+  constexpr int kNoAppendFlag = 0x20;
+  if (!has_kernel("6.9")) GTEST_SKIP() << "RWF_NOAPPEND needs Linux 6.9";
+  start_mounts(PidNamespace::kShared);
+  ASSERT_EQ(fcntl(file_.get(), F_SETFL, O_APPEND), 0);
+  write_text_file(other_path_, "head....");
+  ASSERT_EQ(write_with_flags(file_.get(), "E", kNoAppendFlag, 4), 1);
+  EXPECT_EQ(read_text_file(other_path_), "headE...");
 }
 
 TEST_F(AppendTest, CallerOutsideThePidNamespaceOverwritesWithNoAppend) {

@@ -44,7 +44,7 @@ void Revalidator::add_handle(OpenHandle& handle, Inode& inode, uint64_t size, ui
   if (file.handles.size() > 1) return;
   file.inode = inode.shared_from_this();
   if (!inode.kernel_size.is_exactly(size) || open_token != unmatched_report_count_) {
-    group.stale_filehandles.insert(inode.handle.bytes);
+    group.stale_filehandles[inode.handle.bytes] = inode.kernel_size.get_refresh_count();
   }
 }
 
@@ -74,7 +74,8 @@ bool Revalidator::try_remove_lost_handles(const Inode& inode) {
 void Revalidator::mark_size_stale(Inode& inode) {
   const std::lock_guard lock(mutex_);
   Group& group = groups_[inode.handle.group_index];
-  if (group.files.contains(inode.handle.bytes)) group.stale_filehandles.insert(inode.handle.bytes);
+  if (!group.files.contains(inode.handle.bytes)) return;
+  group.stale_filehandles[inode.handle.bytes] = inode.kernel_size.get_refresh_count();
 }
 
 void Revalidator::start_refresh(Inode& inode) {
@@ -86,16 +87,24 @@ void Revalidator::start_refresh(Inode& inode) {
   start_round(inode.handle.group_index);
 }
 
-bool Revalidator::refresh_file(Inode& inode) {
+bool Revalidator::refresh_file(Inode& inode, const Completion& barrier_waiter) {
   std::unique_lock lock(mutex_);
-  const auto& files = groups_[inode.handle.group_index].files;
-  const auto file = files.find(inode.handle.bytes);
-  if (file == files.end() || inode.is_detached) return false;
+  Group& group = groups_[inode.handle.group_index];
+  const auto file = group.files.find(inode.handle.bytes);
+  if (file == group.files.end() || inode.is_detached) return false;
   const pid_t opener_id = file->second.opener_id;
   lock.unlock();
   if (!refresher_.refresh_size(inode, opener_id)) return false;
+  start_barrier(inode, barrier_waiter);
   if (inode.kernel_size.has_unfinished_call()) start_refresh(inode);
-  return !inode.is_mapped || invalidator_.invalidate_pages(inode.node_id, *inode.mapped_file);
+  if (inode.is_mapped && !invalidator_.invalidate_pages(inode.node_id, *inode.mapped_file))
+    return false;
+  lock.lock();
+  const auto stale = group.stale_filehandles.find(inode.handle.bytes);
+  if (stale != group.stale_filehandles.end() &&
+      inode.kernel_size.has_refreshed_after(stale->second))
+    group.stale_filehandles.erase(stale);
+  return true;
 }
 
 bool Revalidator::has_pending_update() {
@@ -135,19 +144,6 @@ std::vector<uint64_t> Revalidator::list_exclusive_lock_handles() {
     }
   }
   return file_handles;
-}
-
-bool Revalidator::has_locked_file(pid_t process_id) {
-  std::vector<client::File> files;
-  {
-    const std::lock_guard lock(mutex_);
-    for (const auto& [group_index, group] : groups_) {
-      for (const OpenHandle* handle : group.handles) {
-        if (handle->process_id == process_id) files.push_back(handle->file);
-      }
-    }
-  }
-  return std::ranges::any_of(files, &client::File::has_locks);
 }
 
 void Revalidator::await_round(Group& group, bool needs_list, const auto& make_waiter) {
@@ -374,7 +370,7 @@ void Revalidator::apply_list(uint32_t group_index,
                            inode.kernel_size.has_unfinished_call(),
                        inode.is_mapped});
   }
-  for (const std::string& filehandle : std::exchange(group.stale_filehandles, {})) {
+  for (const auto& [filehandle, refresh_count] : std::exchange(group.stale_filehandles, {})) {
     updates.push_back({.file = group.files.at(filehandle), .has_stale_size = true});
   }
   group.has_waiting_writer = changed->has_waiting_writer;
@@ -468,6 +464,26 @@ bool Revalidator::apply_update(const Update& update, bool* is_deferred) {
   return has_size || inode.open_count == 0 || (is_deferred != nullptr && *is_deferred);
 }
 
+void Revalidator::start_barrier(Inode& inode, const Completion& waiter) {
+  if (inode.writable_files.is_empty()) return inode.kernel_size.record_absence_of_writes();
+  if (!inode.kernel_size.needs_barrier()) return;
+  const std::shared_ptr<Inode> file = inode.shared_from_this();
+  const auto barrier = std::make_shared<RunningUpdate>(RunningUpdate{{.file = {file}}});
+  if (waiter) barrier->waiters.push_back(waiter);
+  {
+    const std::lock_guard lock(mutex_);
+    slow_updates_.insert(barrier);
+  }
+  const auto finish = [=, this] { finish_update(barrier, /*is_done=*/true); };
+  client_.call_after(kInodeLockTimeout, finish);
+  invalidator_.run_task(
+      PageInvalidator::get_barrier_queue_id(inode.node_id),
+      [=, this] {
+        return file->kernel_size.needs_barrier() && refresher_.wait_for_inode_lock(*file);
+      },
+      [finish](bool /*has_waited*/) { finish(); });
+}
+
 void Revalidator::mark_update_slow(const UpdatePointer& running) {
   std::vector<Completion> released;  // Complete without the mutex.
   const std::lock_guard lock(mutex_);
@@ -512,8 +528,10 @@ Revalidator::UpdatePointer Revalidator::update_kernel(const Update& update,
 void Revalidator::apply_under_inode_lock(const Update& update,
                                          const std::function<void()>& unlock) {
   const auto is_unlocked = std::make_shared<std::atomic<bool>>();
-  const auto unlock_once = [unlock, is_unlocked] {
-    if (!is_unlocked->exchange(true)) unlock();
+  const auto unlock_once = [unlock, is_unlocked, inode = update.file.inode] {
+    if (is_unlocked->exchange(true)) return;
+    inode->kernel_size.record_absence_of_writes();
+    unlock();
   };
   client_.call_after(kInodeLockTimeout, unlock_once);
   // After a failure or the timeout, the next attempt applies the update again.
@@ -536,6 +554,7 @@ void Revalidator::start_attempt(const UpdatePointer& running, int deferral_count
     bool is_deferred = false;
     const bool is_done =
         apply_update(running->update, deferral_count < kMaxDeferralCount ? &is_deferred : nullptr);
+    if (running->update.has_stale_size) start_barrier(*inode);
     const std::lock_guard lock(mutex_);
     // A file needs only one deferred update, unless grants may already be waiting for this one.
     running->is_deferred =

@@ -38,8 +38,9 @@ class Revalidator {
   /// The same, and starts that round.
   void start_refresh(Inode& inode);
   /// Gives the kernel the current size and permissions of an open file, and drops its pages. Must
-  /// be a task in that file's queue.
-  bool refresh_file(Inode& inode);
+  /// be a task in that file's queue. `barrier_waiter` is kept until the earlier sizes no longer
+  /// count as offsets of appends.
+  bool refresh_file(Inode& inode, const std::shared_ptr<CompletionGroup>& barrier_waiter = nullptr);
   /// Whether a grant must wait even though no other client can have held its lock.
   [[nodiscard]] bool has_pending_update();
 
@@ -73,9 +74,6 @@ class Revalidator {
   /// this mount.
   [[nodiscard]] std::shared_ptr<CompletionGroup> begin_write_back(const Inode& inode);
 
-  /// Whether a file that the process has opened has a lock of this mount. Blocks.
-  [[nodiscard]] bool has_locked_file(pid_t process_id);
-
  private:
   using Completion = std::shared_ptr<CompletionGroup>;
 
@@ -107,9 +105,10 @@ class Revalidator {
   using UpdatePointer = std::shared_ptr<RunningUpdate>;
   /// The open files of one replica group, and its rounds, of which one runs at a time.
   struct Group {
-    std::list<OpenHandle*> handles;                      ///< Oldest first.
-    absl::flat_hash_map<std::string, OpenFile> files;    ///< By filehandle.
-    absl::flat_hash_set<std::string> stale_filehandles;  ///< From `mark_size_stale`.
+    std::list<OpenHandle*> handles;                    ///< Oldest first.
+    absl::flat_hash_map<std::string, OpenFile> files;  ///< By filehandle.
+    /// From `mark_size_stale`, each with its file's refresh count at that time.
+    absl::flat_hash_map<std::string, uint64_t> stale_filehandles;
     uint64_t notice_count = 0;  ///< The library's, at the start of the latest round.
     bool is_round_running = false;
     bool is_applying_stale_sizes = false;  ///< The running round has taken `stale_filehandles`.
@@ -147,6 +146,10 @@ class Revalidator {
   void apply_under_inode_lock(const Update& update, const std::function<void()>& unlock);
   /// A task in the file's queue. `is_deferred` is for `SizeRefresher::refresh_size`.
   bool apply_update(const Update& update, bool* is_deferred);
+  /// Call after a refresh. Waits for the inode's lock, which ends every append that has an earlier
+  /// size as its offset. Until then a write with unknown flags at such a size fails, so `waiter`
+  /// and the grants to the file's users wait too, for a bounded time.
+  void start_barrier(Inode& inode, const Completion& waiter = nullptr);
   void mark_update_slow(const UpdatePointer& running);
   void finish_update(const UpdatePointer& running, bool is_done);
   /// Call after an update that ran under the inode's lock from `start_time`. No call can undo it,
@@ -166,7 +169,7 @@ class Revalidator {
   std::mutex mutex_;
   std::map<uint32_t, Group> groups_;
   absl::flat_hash_map<fuse_ino_t, size_t> write_back_counts_;
-  /// The running updates that have timed out.
+  /// The running updates that have timed out, and the barriers.
   absl::flat_hash_set<UpdatePointer> slow_updates_;
 };
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <sys/xattr.h>
 
 #include <filesystem>
@@ -10,6 +11,7 @@
 
 #include "mount/fuse/kernel_channel.h"
 #include "mount/process/isolated_call.h"
+#include "mount/process/mount_table.h"
 #include "mount/process/process_tree.h"
 #include "mount/process/thread_status.h"
 
@@ -55,26 +57,25 @@ SizeRefresher::SizeRefresher(client::Client& client, InodeTable& inodes,
     : client_(client),
       inodes_(inodes),
       mountpoint_(std::filesystem::weakly_canonical(mountpoint)),
-      directory_path_(mountpoint_ + "/" + make_random_name()) {
+      directory_name_(make_random_name()) {
   directory_->node_id = reinterpret_cast<fuse_ino_t>(directory_.get());
   directory_->directory_id = 0;
   directory_->lookup_count = UINT64_MAX;  // No FORGET removes it.
 }
 
 void SizeRefresher::cache_directory(const std::optional<struct stat>& root_status) {
-  if (read_device_number(mountpoint_.c_str()) != device_) return;
-  call_with_path(*directory_, /*sets_size=*/false, [&](const std::string& /*path*/) {
+  call_with_path(*directory_, /*sets_size=*/false, [&](const std::string& path) {
     if (root_status) {
       const std::lock_guard lock(mutex_);
       attempt_by_thread_id_[gettid()] = {.root_status = *root_status, .sets_root_status = true};
     }
     struct statx cached {};
-    return read_cached_status(directory_path_, cached);
+    return read_cached_status(std::filesystem::path{path}.parent_path(), cached);
   });
 }
 
 bool SizeRefresher::refresh_size(Inode& inode, pid_t opener_id, bool* is_deferred) {
-  return inode.kernel_size.refresh_bounds([&] {
+  return inode.kernel_size.refresh_sizes([&] {
     if (call_with_path(inode, /*sets_size=*/true, [&](const std::string& path) {
           return look_up_file(inode, path, is_deferred);
         })) {
@@ -98,7 +99,9 @@ bool SizeRefresher::wait_for_inode_lock(const Inode& inode, const LockedAction& 
   return call_with_path(inode, /*sets_size=*/false, [&](const std::string& path) {
     {
       const std::lock_guard lock(mutex_);
-      attempt_by_thread_id_[gettid()].locked_action = locked_action;
+      Attempt& attempt = attempt_by_thread_id_[gettid()];
+      attempt.locked_action = locked_action;
+      if (inode.open_count > 0) attempt.opened_inode = &inode;
     }
     // The kernel checks no permission for the "system" namespace.
     return removexattr(path.c_str(), "system.rangefs") != 0 && errno == ENODATA;
@@ -142,7 +145,17 @@ void SizeRefresher::answer_removexattr(fuse_req_t request) {
 bool SizeRefresher::call_with_path(const Inode& inode, bool sets_size,
                                    const std::function<bool(const std::string&)>& action) {
   struct statx cached {};
-  if (!read_cached_status(mountpoint_, cached)) return false;
+  const auto is_root = [&](const std::string& path) {
+    return read_cached_status(path, cached) &&
+           makedev(cached.stx_dev_major, cached.stx_dev_minor) == device_;
+  };
+  std::string root_path = mountpoint_;
+  if (!is_root(root_path)) {
+    const std::vector<std::string> paths = list_mountpoints(device_);
+    const auto path = std::ranges::find_if(paths, is_root);
+    if (path == paths.end()) return false;
+    root_path = *path;
+  }
   return call_without_descriptors([&] {
     {
       const std::lock_guard lock(mutex_);
@@ -154,7 +167,8 @@ bool SizeRefresher::call_with_path(const Inode& inode, bool sets_size,
       attempt.root_status.st_uid = cached.stx_uid;
       attempt.root_status.st_gid = cached.stx_gid;
     }
-    const bool result = action(fmt::format("{}/{:x}", directory_path_, inode.node_id));
+    const bool result =
+        action(fmt::format("{}/{}/{:x}", root_path, directory_name_, inode.node_id));
     const std::lock_guard lock(mutex_);
     attempt_by_thread_id_.erase(gettid());
     return result;

@@ -33,17 +33,17 @@ class SizeRefresher {
   }
 
   /// Waits for requests to this mount, so it must be a task of the PageInvalidator. If the mount
-  /// has been moved or detached, it uses the descriptors of the process `opener_id`. Returns false
+  /// has been detached, it uses the descriptors of the process `opener_id`. Returns false
   /// if the kernel may still have an older size. With `is_deferred`, it sets that and returns false
   /// as soon as a truncation or fallocate makes the kernel ignore the size.
   [[nodiscard]] bool refresh_size(Inode& inode, pid_t opener_id, bool* is_deferred = nullptr);
   /// Returns once the calls that hold the kernel's lock of `inode` have ended. It then causes a
   /// REMOVEXATTR request under that lock. Must be a task in the queue from `get_barrier_queue_id`.
-  /// Returns false if the file is gone, or the mount has been moved or detached.
+  /// Returns false if the file is gone, or the mount has been detached.
   bool wait_for_inode_lock(const Inode& inode, const LockedAction& locked_action = {});
   /// Makes the kernel write back the dirty pages of an open file, which it keeps. Needs the server
-  /// only for those. Must be a task in the file's queue. Returns false if the mount has been moved
-  /// or detached, or its user may not read the file.
+  /// only for those. Must be a task in the file's queue. Returns false if the mount has been
+  /// detached, or its user may not read the file.
   [[nodiscard]] bool write_back_pages(const Inode& inode);
   /// Fails the request, after the `locked_action` of a `wait_for_inode_lock` that has caused it.
   void answer_removexattr(fuse_req_t request);
@@ -64,11 +64,11 @@ class SizeRefresher {
     client::Attributes reported{};
     bool is_file_gone = false;
     bool sets_root_status = false;
-    const Inode* opened_inode = nullptr;  ///< In `write_back_pages`.
+    const Inode* opened_inode = nullptr;  ///< If its attributes need not be current.
     LockedAction locked_action{};         ///< In `wait_for_inode_lock`.
   };
 
-  /// Returns `action(path)` for a private path of `inode`, or false if the mountpoint is gone.
+  /// Returns `action(path)` for a private path of `inode`, or false if the mount has no path.
   bool call_with_path(const Inode& inode, bool sets_size,
                       const std::function<bool(const std::string&)>& action);
   bool look_up_file(Inode& inode, const std::string& path, bool* is_deferred);
@@ -81,7 +81,7 @@ class SizeRefresher {
   client::Client& client_;
   InodeTable& inodes_;
   const std::string mountpoint_;
-  const std::string directory_path_;
+  const std::string directory_name_;
   const std::shared_ptr<Inode> directory_ = std::make_shared<Inode>();
   std::mutex mutex_;
   absl::flat_hash_map<pid_t, Attempt> attempt_by_thread_id_;

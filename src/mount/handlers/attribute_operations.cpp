@@ -47,6 +47,7 @@ void FileSystem::remove_extended_attribute(fuse_req_t request, fuse_ino_t node_i
                                            const char* /*name*/) {
   Inode& inode = inodes_.get_inode(node_id);
   inode.kernel_size.record_locked_request();
+  inode.kernel_size.record_absence_of_writes();
   inode.kernel_size.set_resizing(false);  // A truncation that a fatal signal ended has left it set.
   end_split_append(inode.split_append.finish_wait(),
                    [this, request] { size_refresher_.answer_removexattr(request); });
@@ -59,6 +60,7 @@ void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct s
   const client::Caller caller = may_depend_on_groups(changes, mask, info)
                                     ? credentials_.read_credentials(request)
                                     : credentials_.get_credentials(request);
+  inode.kernel_size.record_absence_of_writes();
   record_locked_request(inode, inode.writable_files.get_any_file(), changes.size.value_or(0));
   inode.kernel_size.set_resizing(changes.size.has_value());
   const auto callback = [=, this, &inode](client::Result<client::Attributes> result) {
@@ -66,7 +68,7 @@ void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct s
     const auto attributes = substitute_if_removed(inode, std::move(result), changes);
     record_change(inode);
     if (!attributes) return reply_error(request, attributes.error());
-    if (changes.size) record_truncation(inode, *changes.size);
+    if (changes.size) record_truncation(inode, *changes.size, /*may_race_with_writes=*/false);
     reply_changed_attributes(request, inode, *attributes);
   };
   // ftruncate. The server itself updates the times and clears the set-ID bits.

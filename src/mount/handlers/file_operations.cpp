@@ -26,8 +26,8 @@ std::shared_ptr<CompletionGroup> FileSystem::make_commit_reply(fuse_req_t reques
   });
 }
 
-void FileSystem::record_truncation(Inode& inode, uint64_t size) {
-  inode.kernel_size.record_truncation(size);
+void FileSystem::record_truncation(Inode& inode, uint64_t size, bool may_race_with_writes) {
+  inode.kernel_size.record_truncation(size, may_race_with_writes);
   inode.wal_index_memory.truncate_bytes(size);
   if (inode.is_mapped) inode.mapped_file->clear_failures(size);
   // Another client can have extended the file since.

@@ -112,6 +112,9 @@ class FileSystem {
   /// Fails that LOOKUP with ESTALE, unless it is of a link's new name.
   void restart_call(fuse_req_t request, const RestartedCallTable::Call& call, fuse_ino_t node_id,
                     const DirectoryCache::Entry& found);
+  /// Replies to a LOOKUP once the kernel's link count of the file is right, if a link can need it.
+  void reply_after_link_count_refresh(fuse_req_t request, const RestartedCallTable::Call& call,
+                                      const fuse_entry_param& entry);
   /// Adds a kernel reference to `node`.
   fuse_entry_param make_entry(fuse_ino_t parent, std::string_view name, const client::Node& node);
   static void reply_attributes(fuse_req_t request, Inode& inode,
@@ -197,7 +200,7 @@ class FileSystem {
   /// Replies to an FSYNC or FLUSH. Their calls use no inode or handle, and can complete after the
   /// exit of a caller that is killed while the server is unreachable.
   std::shared_ptr<CompletionGroup> make_commit_reply(fuse_req_t request, const client::File& file);
-  void record_truncation(Inode& inode, uint64_t size);
+  void record_truncation(Inode& inode, uint64_t size, bool may_race_with_writes);
   /// Replies to a direct read, whose buffer can be in a mapping of this mount.
   void reply_read(fuse_req_t request, const Inode& inode, uint64_t offset,
                   const std::shared_ptr<char[]>& data, size_t size);
@@ -208,7 +211,7 @@ class FileSystem {
 
   struct Write;
   using WritePointer = std::shared_ptr<const Write>;
-  void write_at_offset(const WritePointer& write, uint64_t offset);
+  void write_at_offset(const WritePointer& write, uint64_t offset, bool may_be_append);
   /// `call_size` is the size of all parts, or 0 if that is unknown.
   void append_part(const WritePointer& write, uint64_t call_size);
   void start_write(const WritePointer& write, const std::optional<WriteCall>& call,
@@ -220,8 +223,9 @@ class FileSystem {
                                const std::function<void()>& next);
   /// For a write at the kernel's size, which may or may not be an append.
   void write_with_unknown_flags(const WritePointer& write);
-  /// `offset` is where the data was written.
-  void finish_write(const WritePointer& write, const client::Result<uint64_t>& offset);
+  /// `offset` is where the data was written. `may_be_append` is about the system call.
+  void finish_write(const WritePointer& write, const client::Result<uint64_t>& offset,
+                    bool may_be_append);
 
   // sparse_operations.cpp
   void allocate_range(fuse_req_t request, fuse_ino_t node_id, int mode, off_t offset, off_t length,

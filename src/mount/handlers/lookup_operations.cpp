@@ -57,7 +57,7 @@ fuse_entry_param FileSystem::make_entry(fuse_ino_t parent, std::string_view name
                                         const client::Node& node) {
   Inode& inode = inodes_.add_reference(node);
   if (!inode.directory_id) wal_indexes_.record_name(inode, parent, name);
-  if (!inode.directory_id && node.attributes.link_count > 1) inode.has_had_several_links = true;
+  if (!inode.directory_id && node.attributes.link_count > 1) ++inode.multiple_link_report_count;
   if (inode.directory_id) inodes_.set_location(inode, parent, name);
   return {.ino = inode.node_id, .attr = make_stat_with_kernel_size(inode, node.attributes)};
 }
@@ -265,6 +265,45 @@ void FileSystem::defer_entry(fuse_req_t request, fuse_ino_t parent, const std::s
   });
 }
 
+// If a reply with the new link count overtook that of an UNLINK, the kernel decrements its copy to
+// 0 before it releases the inode's lock. It would fail a link with ENOENT if it discarded this
+// reply.
+void FileSystem::reply_after_link_count_refresh(fuse_req_t request,
+                                                const RestartedCallTable::Call& call,
+                                                const fuse_entry_param& entry) {
+  const auto file = inodes_.get_inode(entry.ino).shared_from_this();
+  const auto reply = [=, has_replied = std::make_shared<std::atomic<bool>>()](bool /*is_done*/) {
+    if (!has_replied->exchange(true)) fuse_reply_entry(request, &entry);
+  };
+  client_.call_after(kRefreshTimeout, [reply] { reply(false); });
+  const auto refresh = [=, this,
+                        report_count = file->multiple_link_report_count.load()](bool has_waited) {
+    invalidator_.run_task(
+        entry.ino,
+        [=, this] {
+          const bool is_refreshed = revalidator_.refresh_file(*file) ||
+                                    size_refresher_.refresh_size(*file, call.thread_id);
+          if (is_refreshed && has_waited) file->refreshed_link_report_count = report_count;
+          return is_refreshed;
+        },
+        reply);
+  };
+  // The lookup of the new name holds its directory's lock, which the refresh can need.
+  const Inode& directory = inodes_.get_inode(call.directory);
+  invalidator_.run_task(
+      reinterpret_cast<uint64_t>(&directory),
+      [call, directory_number = directory.inode_number] {
+        return !is_linking(call.thread_id) ||
+               is_link_source(call.thread_id, directory_number, call.existing_name);
+      },
+      [=, this](bool may_be_source) {
+        if (!may_be_source) return reply(false);
+        invalidator_.run_task(
+            PageInvalidator::get_barrier_queue_id(entry.ino),
+            [=, this] { return size_refresher_.wait_for_inode_lock(*file); }, refresh);
+      });
+}
+
 void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
                              const DirectoryCache::Entry& found, std::string link_target,
                              bool may_restart) {
@@ -303,27 +342,10 @@ void FileSystem::reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_
       return restart_call(request, call, entry.ino, found);
     }
     if (!link_target.empty()) inodes_.set_link_target(inode, std::move(link_target));
-    // If a reply with the new link count overtook that of an UNLINK, the kernel has decremented its
-    // copy to 0. It would fail the link with ENOENT if it discarded this reply.
-    if (inode.has_had_several_links && node.attributes.link_count == 1 && is_linking(thread_id)) {
-      const auto reply = [=,
-                          has_replied = std::make_shared<std::atomic<bool>>()](bool /*is_done*/) {
-        if (!has_replied->exchange(true)) fuse_reply_entry(request, &entry);
-      };
-      const auto refresh = [this, thread_id, file = inode.shared_from_this()] {
-        return revalidator_.refresh_file(*file) || size_refresher_.refresh_size(*file, thread_id);
-      };
-      client_.call_after(kRefreshTimeout, [reply] { reply(false); });
-      // The lookup of the new name holds its directory's lock, which the refresh can need.
-      const Inode& directory = inodes_.get_inode(parent);
-      return invalidator_.run_task(
-          reinterpret_cast<uint64_t>(&directory),
-          [call, directory_number = directory.inode_number] {
-            return is_link_source(call.thread_id, directory_number, call.existing_name);
-          },
-          [=, this](bool is_source) {
-            is_source ? invalidator_.run_task(entry.ino, refresh, reply) : reply(false);
-          });
+    if (node.attributes.link_count == 1 &&
+        inode.multiple_link_report_count != inode.refreshed_link_report_count &&
+        may_be_linking(thread_id)) {
+      return reply_after_link_count_refresh(request, call, entry);
     }
     // The kernel does not report the open of a FIFO or a device, which would end the timeout.
     if (node.attributes.type == client::FileType::kRegular ||

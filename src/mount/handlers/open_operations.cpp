@@ -29,6 +29,7 @@ struct FileSystem::Open {
   client::OpenOptions options;
   OpenPredictor::Thread thread;
   bool is_executable = false;
+  bool is_append_mode = false;
   /// Even if it does not match, it keeps the file from being deleted before the real open.
   std::optional<OpenPredictor::PreparedOpen> prepared;
 };
@@ -40,7 +41,8 @@ FileSystem::Open FileSystem::make_open(fuse_req_t request, fuse_ino_t node_id, i
                       .truncate = (flags & O_TRUNC) != 0,
                       .caller = credentials_.get_credentials(request)},
           .thread = get_thread(request),
-          .is_executable = (flags & kExecutionFlag) != 0};
+          .is_executable = (flags & kExecutionFlag) != 0,
+          .is_append_mode = (flags & O_APPEND) != 0};
 }
 
 void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
@@ -144,7 +146,7 @@ void FileSystem::finish_open(const Open& open, client::File file, uint64_t open_
                                : fuse_entry_param{.ino = open.node_id};
   Inode& inode = inodes_.get_inode(entry.ino);
   fence_.add_description(info.fh, inode.shared_from_this(), handle.file);
-  if (open.options.truncate) record_truncation(inode, 0);
+  if (open.options.truncate) record_truncation(inode, 0, !inode.writable_files.is_empty());
   if (inode.open_count++ == 0) {
     inode.kernel_size.record_first_open();
     if (handle.access == client::Access::kReadWrite) prefetch_small_file(handle.file);
@@ -159,16 +161,24 @@ void FileSystem::finish_open(const Open& open, client::File file, uint64_t open_
     inode.read_write_files.add_file(handle.file);
   }
   // Another client can have changed the size between the kernel's lookup and `add_handle`.
-  const bool has_missed_size =
-      inode.kernel_size.get_latest() != handle.file.get_node().attributes.size ||
-      open_token != revalidator_.begin_open();
+  // An earlier size would make a positioned write with unknown flags ambiguous.
+  const uint64_t size = handle.file.get_node().attributes.size;
+  const bool writes_at_offsets = handle.access != client::Access::kRead && !open.is_append_mode;
+  const bool has_missed_size = inode.kernel_size.get_latest() != size ||
+                               open_token != revalidator_.begin_open() ||
+                               (writes_at_offsets && !inode.kernel_size.is_exactly(size));
   // A CREATE keeps its directory locked, which the refresh can need.
   if (has_missed_size && !is_create) {
-    return invalidator_.run_task(
-        inode.node_id, [this, &inode] { return revalidator_.refresh_file(inode); },
-        [request = open.request, file_handle = info.fh, is_cached](bool /*is_refreshed*/) {
+    const auto reply = std::make_shared<CompletionGroup>(
+        [request = open.request, file_handle = info.fh, is_cached](int /*error_number*/) {
           KernelChannel::reply_open(request, file_handle, nullptr, is_cached);
         });
+    return invalidator_.run_task(
+        inode.node_id,
+        [=, this, &inode] {
+          return revalidator_.refresh_file(inode, writes_at_offsets ? reply : nullptr);
+        },
+        [](bool /*is_refreshed*/) {});
   }
   if (has_missed_size) revalidator_.start_refresh(inode);
   KernelChannel::reply_open(open.request, info.fh, is_create ? &entry : nullptr, is_cached);

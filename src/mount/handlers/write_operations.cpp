@@ -13,6 +13,32 @@ namespace {
 /// A part that another follows has 256 pages, with at least one byte in each.
 constexpr size_t kMinSplitPartSize = 256;
 
+/// Tells a KernelFileSize of a WRITE request from its arrival to its reply.
+class UnansweredWrite {
+ public:
+  explicit UnansweredWrite(Inode& inode) : inode_(inode.shared_from_this()) {
+    inode.kernel_size.begin_write();
+  }
+  ~UnansweredWrite() {
+    if (inode_) inode_->kernel_size.end_write(/*is_abandoned=*/true);
+  }
+  UnansweredWrite(const UnansweredWrite&) = delete;
+  UnansweredWrite& operator=(const UnansweredWrite&) = delete;
+
+  /// Call once, before the reply.
+  void record_reply() {
+    std::exchange(inode_, nullptr)->kernel_size.end_write(/*is_abandoned=*/false);
+  }
+
+ private:
+  std::shared_ptr<Inode> inode_;
+};
+
+void fail_write(const auto& write, int error_number) {
+  write->unanswered->record_reply();
+  fuse_reply_err(write->request, error_number);
+}
+
 void send_append(InterruptMonitor& interrupts, const auto& write, client::AppendOptions options,
                  client::Callback<uint64_t> finish) {
   const auto start = [&](auto may_send, auto callback) {
@@ -30,18 +56,21 @@ struct FileSystem::Write {
   Inode& inode;
   client::File file;
   uint64_t file_handle = 0;
-  pid_t opener_id = 0;
   uint64_t offset = 0;  ///< As the kernel chose it.
   std::vector<std::byte> data;
   pid_t thread_id = fuse_req_ctx(request)->pid;
+  std::unique_ptr<UnansweredWrite> unanswered = std::make_unique<UnansweredWrite>(inode);
 };
 
-void FileSystem::finish_write(const WritePointer& write, const client::Result<uint64_t>& offset) {
-  if (!offset) return reply_error(write->request, offset.error());
+void FileSystem::finish_write(const WritePointer& write, const client::Result<uint64_t>& offset,
+                              bool may_be_append) {
+  if (!offset) return fail_write(write, client::get_errno(offset.error()));
   Inode& inode = write->inode;
   const size_t size = write->data.size();
   const auto reply = [=, this, &inode, is_moved = *offset != write->offset] {
-    inode.kernel_size.record_write(write->offset + size);
+    write->unanswered->record_reply();
+    inode.kernel_size.record_write(write->offset + size,
+                                   may_be_append && size >= kMinSplitPartSize);
     if (is_moved) revalidator_.mark_size_stale(inode);
     fuse_reply_write(write->request, size);
   };
@@ -62,13 +91,14 @@ void FileSystem::finish_write(const WritePointer& write, const client::Result<ui
   drop_changed_pages(inode, {*offset, size}, reply);
 }
 
-void FileSystem::write_at_offset(const WritePointer& write, uint64_t offset) {
+void FileSystem::write_at_offset(const WritePointer& write, uint64_t offset, bool may_be_append) {
   const auto start = [&](auto may_send, auto callback) {
     write->file.write_async(offset, write->data, kWriteStability, may_send, std::move(callback));
   };
   interrupts_.send_change<void>(write->request, write->inode.handle.group_index, start,
                                 [=, this](const client::Result<void>& result) {
-                                  finish_write(write, result.map([&] { return offset; }));
+                                  finish_write(write, result.map([&] { return offset; }),
+                                               may_be_append);
                                 });
 }
 
@@ -88,7 +118,7 @@ void FileSystem::await_append_end(Inode& inode) {
       PageInvalidator::get_barrier_queue_id(inode.node_id),
       [=, this] { return size_refresher_.wait_for_inode_lock(*file); },
       [=](bool has_waited) {
-        if (!has_waited) end_split_append(file->split_append.abandon_wait(), [] {});
+        if (!has_waited) file->split_append.abandon_wait();
       });
 }
 
@@ -104,47 +134,40 @@ void FileSystem::append_part(const WritePointer& write, uint64_t call_size) {
                                                                 : written_size < call_size};
   if (is_continuation) options.expected_size = previous->end_offset;
   const auto write_at_end = [=, this](const client::Result<client::Attributes>& attributes) {
-    reply_result(write->request, attributes,
-                 [&](const client::Attributes& values) { write_at_offset(write, values.size); });
+    if (!attributes) return fail_write(write, client::get_errno(attributes.error()));
+    write_at_offset(write, attributes->size, /*may_be_append=*/true);
   };
   const auto finish = [=, this](const client::Result<uint64_t>& offset) {
     const int error_number = offset ? 0 : client::get_errno(offset.error());
     // Another client's append has followed the previous part. The caller gets a short count.
-    if (error_number == ERANGE) return static_cast<void>(fuse_reply_err(write->request, EINTR));
+    if (error_number == ERANGE) return fail_write(write, EINTR);
     if (error_number == EOPNOTSUPP) {
       // An older server, or one of another kind.
       if (is_continuation) return append_part(write, 0);
       return client_.get_attributes_async(write->inode.handle, {}, write_at_end);
     }
     if (offset && options.has_next_part) {
-      write->inode.split_append.store_progress(
-          {write->thread_id, call_size, written_size, write->offset + size, *offset + size,
-           write->file_handle, write->file, size > (kMinSplitPartSize - 1) * getpagesize()});
+      write->inode.split_append.store_progress({write->thread_id, call_size, written_size,
+                                                write->offset + size, *offset + size,
+                                                write->file_handle, write->file});
       if (call_size == 0) await_append_end(write->inode);
     }
-    finish_write(write, offset);
+    finish_write(write, offset, /*may_be_append=*/true);
   };
   send_append(interrupts_, write, options, finish);
 }
 
 void FileSystem::write_with_unknown_flags(const WritePointer& write) {
-  const auto reject_unless_locked = [=, this] {
-    // Under a lock, the kernel has the size that the previous holder left.
-    if (revalidator_.has_locked_file(write->opener_id)) return true;
-    // The repeated call has the new size as its offset if it is an append, and otherwise the same.
-    if (size_refresher_.refresh_size(write->inode, write->opener_id)) {
-      write->inode.kernel_size.forget_replaced_sizes();
-    }
-    return false;
-  };
   const auto finish = [=, this](const client::Result<uint64_t>& offset) {
     const int error_number = offset ? 0 : client::get_errno(offset.error());
-    if (error_number == EOPNOTSUPP) return write_at_offset(write, write->offset);
-    if (error_number != ERANGE) return finish_write(write, offset);
-    invalidator_.run_task(write->inode.node_id, reject_unless_locked, [=, this](bool is_accepted) {
-      if (is_accepted) return write_at_offset(write, write->offset);
-      fuse_reply_err(write->request, EINTR);
-    });
+    // With a server of another kind, such a write needs a lock.
+    if (error_number == EOPNOTSUPP)
+      return write_at_offset(write, write->offset, /*may_be_append=*/true);
+    if (error_number != ERANGE) return finish_write(write, offset, /*may_be_append=*/true);
+    // The repeated call has the new size as its offset if it is an append, and otherwise the same.
+    invalidator_.run_task(
+        write->inode.node_id, [=, this] { return revalidator_.refresh_file(write->inode); },
+        [=](bool is_refreshed) { fail_write(write, is_refreshed ? EINTR : EIO); });
   };
   // While the offset is the file's size, an append and a positioned write are the same.
   send_append(interrupts_, write, {.expected_size = write->offset}, finish);
@@ -153,12 +176,14 @@ void FileSystem::write_with_unknown_flags(const WritePointer& write) {
 void FileSystem::start_write(const WritePointer& write, const std::optional<WriteCall>& call,
                              bool is_append_mode) {
   const KernelFileSize& kernel_size = write->inode.kernel_size;
+  const bool is_at_size = kernel_size.may_be_append_offset(write->offset);
   // Only RWF_NOAPPEND gives an offset that is not a size of the kernel's.
-  if (call ? call->is_append : is_append_mode && kernel_size.may_be_append_offset(write->offset)) {
+  if (call ? call->is_append
+           : is_append_mode && (is_at_size || kernel_size.has_racing_truncation())) {
     return append_part(write, call ? call->size : 0);
   }
-  if (!call && kernel_size.may_have_been(write->offset)) return write_with_unknown_flags(write);
-  write_at_offset(write, write->offset);
+  if (!call && is_at_size) return write_with_unknown_flags(write);
+  write_at_offset(write, write->offset, /*may_be_append=*/false);
 }
 
 void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* data, size_t size,
@@ -175,18 +200,14 @@ void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* 
                                                          inode,
                                                          handle.file,
                                                          info->fh,
-                                                         handle.process_id,
                                                          static_cast<uint64_t>(offset),
                                                          {bytes.begin(), bytes.end()}});
   const bool is_append_mode = (info->flags & O_APPEND) != 0;
-  const bool is_evident = is_append_mode
-                              ? inode.kernel_size.is_exactly(offset) && size < kMinSplitPartSize &&
-                                    !inode.split_append.has_progress()
-                              : !inode.kernel_size.may_be_append_offset(offset);
+  const bool may_be_append = is_append_mode || inode.kernel_size.may_be_append_offset(offset) ||
+                             inode.kernel_size.has_racing_truncation();
+  if (!may_be_append) return write_at_offset(write, offset, may_be_append);
   const std::optional<WriteCall> call =
-      is_evident
-          ? WriteCall{is_append_mode}
-          : read_write_call(write->thread_id, offset, is_append_mode, /*may_read_memory=*/false);
+      read_write_call(write->thread_id, offset, is_append_mode, /*may_read_memory=*/false);
   if (!call || !call->needs_memory) return start_write(write, call, is_append_mode);
   invalidator_.run_task(
       PageInvalidator::get_memory_queue_id(get_thread(request).process_id),
@@ -197,8 +218,8 @@ void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* 
             is_append_mode);
         return true;
       },
-      [request](bool is_started) {
-        if (!is_started) fuse_reply_err(request, EIO);
+      [write](bool is_started) {
+        if (!is_started) fail_write(write, EIO);
       });
 }
 

@@ -52,7 +52,10 @@ struct Inode : std::enable_shared_from_this<Inode> {
   /// By the mode that the kernel was last given. The kernel lets root search any directory, but
   /// only the server knows whether root is squashed.
   std::atomic<bool> is_searchable_by_all = false;
-  std::atomic<bool> has_had_several_links = false;
+  /// The number of entries that have reported several links, and its value from before the latest
+  /// refresh under which the file had one. If they differ, the kernel's link count can be 0.
+  std::atomic<uint64_t> multiple_link_report_count = 0;
+  std::atomic<uint64_t> refreshed_link_report_count = 0;
   LastAttributes last_attributes;
   KernelFileSize kernel_size;
   KernelPermissions kernel_permissions;

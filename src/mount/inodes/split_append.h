@@ -22,7 +22,6 @@ class SplitAppend {
     uint64_t end_offset = 0;         ///< Where the previous part ends in the file.
     uint64_t file_handle = 0;
     client::File file;
-    bool has_max_page_count = false;  ///< The previous part, so that another is likely to follow.
   };
 
   void store_progress(const Progress& progress) {
@@ -48,17 +47,10 @@ class SplitAppend {
     is_waiting_ = false;
     return std::exchange(progress_, std::nullopt);
   }
-  /// For a wait that has failed. If another part is likely, the progress stays until the next
-  /// append or the close.
-  [[nodiscard]] std::optional<Progress> abandon_wait() {
+  /// For a wait that has failed. The progress stays until the next append or the close.
+  void abandon_wait() {
     const std::lock_guard lock(mutex_);
     is_waiting_ = false;
-    if (progress_ && progress_->has_max_page_count) return std::nullopt;
-    return std::exchange(progress_, std::nullopt);
-  }
-  [[nodiscard]] bool has_progress() const {
-    const std::lock_guard lock(mutex_);
-    return progress_.has_value();
   }
 
  private:

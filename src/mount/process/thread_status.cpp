@@ -105,6 +105,13 @@ std::optional<size_t> find_open_path_index(int system_call_number) {
   return system_call_number == SYS_openat ? std::optional<size_t>{1} : std::nullopt;
 }
 
+bool is_link(int system_call_number) {
+#ifdef SYS_link
+  if (system_call_number == SYS_link) return true;
+#endif
+  return system_call_number == SYS_linkat;
+}
+
 bool is_rename(int system_call_number) {
 #ifdef SYS_rename
   if (system_call_number == SYS_rename) return true;
@@ -333,12 +340,11 @@ size_t read_call_hash(pid_t thread_id) {
 
 bool is_renaming(pid_t thread_id) { return is_rename(read_system_call(thread_id).number); }
 
-bool is_linking(pid_t thread_id) {
+bool is_linking(pid_t thread_id) { return is_link(read_system_call(thread_id).number); }
+
+bool may_be_linking(pid_t thread_id) {
   const int number = read_system_call(thread_id).number;
-#ifdef SYS_link
-  if (number == SYS_link) return true;
-#endif
-  return number == SYS_linkat;
+  return number == SystemCall::kUnknown || is_link(number);
 }
 
 bool is_changing_name(pid_t thread_id) {

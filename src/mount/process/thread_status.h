@@ -66,7 +66,9 @@ struct OpenCall {
 [[nodiscard]] bool is_renaming(pid_t thread_id);
 /// The same for a link call.
 [[nodiscard]] bool is_linking(pid_t thread_id);
-/// The same for a rename, link or unlink call.
+/// Also true if this process may not trace the thread.
+[[nodiscard]] bool may_be_linking(pid_t thread_id);
+/// Like `is_renaming`, for a rename, link or unlink call.
 [[nodiscard]] bool is_changing_name(pid_t thread_id);
 
 /// The inode numbers of the shared mappings of the thread's process; no value if they are hidden.

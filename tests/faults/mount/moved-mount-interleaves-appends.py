@@ -2,7 +2,8 @@
 """An append of over 1 MiB from outside the PID namespace of a moved mount must stay whole.
 
 Its second part waits for a page of a stopped mount, while another client appends. With --control
-the mount stays at its path. With --buffers the first part has 256 buffers of one byte.
+the mount stays at its path. With --buffers the first part has 256 buffers of one byte. With
+--detached the mount is unmounted lazily instead.
 """
 
 import os
@@ -13,6 +14,7 @@ import sys
 from harness import IS_CONTROL, Deployment, Worker, read_file, run_scenario, wait_until, write_file
 
 HAS_BUFFERS = "--buffers" in sys.argv
+IS_DETACHED = "--detached" in sys.argv
 PART_SIZE = 256 if HAS_BUFFERS else 1 << 20
 
 
@@ -21,7 +23,7 @@ def append_records():
         prefix = ("unshare", "--pid", "--fork", "--kill-child")
         first = deployment.start_mount("first", prefix=prefix)
         second, third = deployment.start_mount("second"), deployment.start_mount("third")
-        if not IS_CONTROL:
+        if not IS_CONTROL and not IS_DETACHED:
             os.mkdir(first.path + "-moved")
             subprocess.run(["mount", "--move", first.path, first.path + "-moved"], check=True)
             first.path += "-moved"
@@ -33,6 +35,8 @@ def append_records():
             f"parts = [mmap.mmap(-1, {PART_SIZE}),"
             f" mmap.mmap(os.open({third / 'source'!r}, os.O_RDWR), 4096)]"
         )
+        if IS_DETACHED and not IS_CONTROL:
+            subprocess.run(["umount", "-l", first.path], check=True)
         if HAS_BUFFERS:
             appender.check_code(f"parts[:1] = [b'A'] * {PART_SIZE}")
         third.process.send_signal(signal.SIGSTOP)
