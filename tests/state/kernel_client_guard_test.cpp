@@ -155,6 +155,39 @@ TEST_F(PendingChangeTest, OverdueRetryFailsOnceTheLockHasPassedOn) {
   EXPECT_EQ(write_ledger(), Status::kOk);
 }
 
+TEST_F(PendingChangeTest, InAClusterARetryFailsIfItsBytesHaveChangedSince) {
+  server->set_has_peer_groups(true);
+  ASSERT_EQ(wait_for_status(*kernel_, send_write(*kernel_, ledger_)), Status::kGrace);
+  end_grace();
+  EXPECT_EQ(write_ledger("next holder"), Status::kOk);
+  EXPECT_EQ(write_ledger(), Status::kIo);
+  advance_time(1s);
+  EXPECT_EQ(write_ledger(), Status::kOk);
+}
+
+TEST_F(PendingChangeTest, InAClusterAnEarlierWriteDoesNotSupersedeALaterOne) {
+  server->set_has_peer_groups(true);
+  ASSERT_EQ(wait_for_status(*kernel_, send_write(*kernel_, ledger_)), Status::kGrace);
+  ASSERT_EQ(wait_for_status(*kernel_, send_write(*kernel_, ledger_, "later")), Status::kGrace);
+  end_grace();
+  EXPECT_EQ(write_ledger(), Status::kOk);
+  EXPECT_EQ(write_ledger("later"), Status::kOk);
+}
+
+TEST_F(KernelClientGuardTest, InAClusterAClientWithoutLocalLocksHasAResendWindow) {
+  ASSERT_EQ(kernel_->get_reply(send_unlock()).status, Status::kOk);
+  advance_time(3 * kLease, {kernel_});
+  kernel_->open_file("durable");
+  restart_server();
+  server->set_has_peer_groups(true);
+  reclaim_opens();
+  kernel_->complete_reclaims();
+  TestClient& clerk = add_client("clerk");
+  ASSERT_EQ(clerk.get_reply(send_write(clerk, clerk.open_file("ledger"), "new")).status,
+            Status::kOk);
+  EXPECT_EQ(write_ledger(), Status::kIo);
+}
+
 /// The lock's program was killed during a restart, so Linux reclaims only the opens.
 class ResendTest : public KernelClientGuardTest {
  protected:
@@ -253,7 +286,7 @@ TEST_F(ResendTest, WindowClosesOnceTheQueueHasBeenEmpty) {
   EXPECT_EQ(write_ledger(), Status::kOk);
 }
 
-class FenceTest : public KernelClientGuardTest {
+class KernelFenceTest : public KernelClientGuardTest {
  protected:
   /// Another client asks for the lock after the kernel client has been silent for a lease.
   Status take_lock() {
@@ -278,7 +311,7 @@ class FenceTest : public KernelClientGuardTest {
   int clerk_count_ = 0;
 };
 
-TEST_F(FenceTest, EveryChangeFailsButReadsContinue) {
+TEST_F(KernelFenceTest, EveryChangeFailsButReadsContinue) {
   lose_lock();
   const WriteArgs write{kAnonymousStateid, 0, Stability::kFileSync, "old"};
   EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kIo);
@@ -290,7 +323,7 @@ TEST_F(FenceTest, EveryChangeFailsButReadsContinue) {
   EXPECT_EQ(kernel_->get_reply(kernel_->send_open("ledger", kShareRead)).status, Status::kOk);
 }
 
-TEST_F(FenceTest, OutlastsRestartsTimeAndANewCertificate) {
+TEST_F(KernelFenceTest, OutlastsRestartsTimeAndANewCertificate) {
   lose_lock();
   advance_time(4 * kLease, {kernel_});
   restart_server();
@@ -298,7 +331,7 @@ TEST_F(FenceTest, OutlastsRestartsTimeAndANewCertificate) {
   EXPECT_EQ(reconnect_and_change(), Status::kIo);
 }
 
-TEST_F(FenceTest, NewCertificateDoesNotHideAMissedGracePeriod) {
+TEST_F(KernelFenceTest, NewCertificateDoesNotHideAMissedGracePeriod) {
   restart_server();
   advance_time(kLease + 1s);
   kernel_->peer_identity = "CN=renewed";
@@ -306,7 +339,7 @@ TEST_F(FenceTest, NewCertificateDoesNotHideAMissedGracePeriod) {
   EXPECT_EQ(reclaim_guard(), Status::kIo);
 }
 
-TEST_F(FenceTest, RefusedReclaimOfALockFences) {
+TEST_F(KernelFenceTest, RefusedReclaimOfALockFences) {
   TestClient& clerk = add_client("clerk");
   const OpenFile other = clerk.open_file("guard");
   restart_server();
@@ -320,7 +353,7 @@ TEST_F(FenceTest, RefusedReclaimOfALockFences) {
   EXPECT_EQ(write_ledger(), Status::kIo);
 }
 
-TEST_F(FenceTest, EndsAtAnUnmount) {
+TEST_F(KernelFenceTest, EndsAtAnUnmount) {
   lose_lock();
   for (const uint32_t xid :
        {kernel_->send_without_sequence(DestroySessionArgs{kernel_->session_id}),
@@ -331,7 +364,7 @@ TEST_F(FenceTest, EndsAtAnUnmount) {
   EXPECT_EQ(reconnect_and_change(), Status::kOk);
 }
 
-TEST_F(FenceTest, EndsAtARebootButNotWhenLinuxPurgesItsState) {
+TEST_F(KernelFenceTest, EndsAtARebootButNotWhenLinuxPurgesItsState) {
   lose_lock();
   const Verifier boot_verifier = kernel_->verifier;
   kernel_->verifier.fill(0xff);
@@ -346,7 +379,7 @@ TEST_F(FenceTest, EndsAtARebootButNotWhenLinuxPurgesItsState) {
   EXPECT_TRUE(server->list_fences().empty());
 }
 
-TEST_F(FenceTest, EndsWhenAnAdministratorClearsIt) {
+TEST_F(KernelFenceTest, EndsWhenAnAdministratorClearsIt) {
   lose_lock();
   const std::vector<FenceReport> fences = server->list_fences();
   ASSERT_EQ(fences.size(), 1);
@@ -356,13 +389,13 @@ TEST_F(FenceTest, EndsWhenAnAdministratorClearsIt) {
   EXPECT_EQ(create_directory(*kernel_, "directory"), Status::kOk);
 }
 
-TEST_F(FenceTest, ExpiryWithoutALockDoesNotFence) {
+TEST_F(KernelFenceTest, ExpiryWithoutALockDoesNotFence) {
   ASSERT_EQ(kernel_->get_reply(send_unlock()).status, Status::kOk);
   ASSERT_EQ(take_lock(), Status::kOk);
   EXPECT_EQ(write_ledger(), Status::kOk);
 }
 
-TEST_F(FenceTest, EveryClientMayBeALockUserAfterAnUpgrade) {
+TEST_F(KernelFenceTest, EveryClientMayBeALockUserAfterAnUpgrade) {
   for (const auto& [key, row] : store->list_rows<KernelClientRow>()) {
     store->erase_row<KernelClientRow>(key);
   }
@@ -376,7 +409,7 @@ TEST_F(FenceTest, EveryClientMayBeALockUserAfterAnUpgrade) {
   EXPECT_EQ(reclaim_guard(), Status::kIo);
 }
 
-TEST_F(FenceTest, ExpiredLockPassesOnOnlyAfterEveryGroupHasTheFence) {
+TEST_F(KernelFenceTest, ExpiredLockPassesOnOnlyAfterEveryGroupHasTheFence) {
   server->set_has_peer_groups(true);
   const uint64_t previous_version = server->get_own_fences().version;
   EXPECT_EQ(take_lock(), Status::kDenied);
@@ -386,7 +419,7 @@ TEST_F(FenceTest, ExpiredLockPassesOnOnlyAfterEveryGroupHasTheFence) {
   EXPECT_EQ(take_lock(), Status::kOk);
 }
 
-TEST_F(FenceTest, GracePeriodEndsOnlyAfterEveryGroupHasTheFence) {
+TEST_F(KernelFenceTest, GracePeriodEndsOnlyAfterEveryGroupHasTheFence) {
   server->set_has_peer_groups(true);
   advance_time(12 * kLease);  // Without peer groups, a restart would no longer wait for it.
   const uint64_t previous_version = server->get_own_fences().version;
@@ -401,7 +434,7 @@ TEST_F(FenceTest, GracePeriodEndsOnlyAfterEveryGroupHasTheFence) {
   EXPECT_EQ(server->get_statistics().files_in_grace, 0);
 }
 
-TEST_F(FenceTest, RevokedClientRecoversOnlyAfterEveryGroupHasTheFence) {
+TEST_F(KernelFenceTest, RevokedClientRecoversOnlyAfterEveryGroupHasTheFence) {
   server->set_has_peer_groups(true);
   ASSERT_TRUE(server->revoke_client(kernel_->client_id));
   kernel_->establish_session();
@@ -410,7 +443,7 @@ TEST_F(FenceTest, RevokedClientRecoversOnlyAfterEveryGroupHasTheFence) {
   EXPECT_EQ(reclaim_guard(), Status::kIo);
 }
 
-TEST_F(FenceTest, ImportedFenceLastsUntilItsGroupWithdrawsIt) {
+TEST_F(KernelFenceTest, ImportedFenceLastsUntilItsGroupWithdrawsIt) {
   lose_lock();
   const std::vector<uint64_t> fence_ids = server->get_own_fences().fence_ids;
   ASSERT_TRUE(server->clear_fence(fence_ids.at(0)));

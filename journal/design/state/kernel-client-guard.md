@@ -27,6 +27,12 @@ unlock proceeds and the retry fails.
 - An identical write can be taken for the retry. Parked together, the two are counted separately. Otherwise the real retry is at
   most 100 ms away, so a change stays pending for 300 ms after each DELAY.
 
+**In a cluster, a delayed write also fails if its bytes have changed.** The guard can be in another group, whose LOCKU knows nothing
+of the write. The first version missed that, and `cluster/killed_kernel_write_passes_unlock_in_another_group` showed the overwrite.
+Asking every group at each LOCKU would be exact, but groups have no channel other than etcd, and one group's outage would stop all
+unlocks. A program that still holds its guard is never refused, since nobody else changes those bytes. For the same reason, every
+kernel client of a cluster gets the grace and the window below, not only a group's own lock users.
+
 **After a restart, new locks wait for the resends.** The server decodes each WRITE and RENAME that fails with BADSESSION, and gives
 it to the host that completes its reclaims under the same address and machine name. The connection would not do, because of
 `nconnect`. The client's files then stay in grace until those changes have ended, and for at least 300 ms.
@@ -65,5 +71,6 @@ DESTROY_CLIENTID at the group that owns it ends it too. One at another group doe
 ## What remains
 
 - A write can still be inside the client when its LOCKU arrives: a buffered one (9.22), or one on another connection with `nconnect`.
-- A LOCKU waits only for changes in its own replica group.
+- A LOCKU waits only for changes in its own replica group. In another one, a killed program's delayed RENAME can still land, and so
+  can its write, before the next holder's.
 - A correct unlocked write in the resend window is the same request as a late one, and fails (9.19).

@@ -8,6 +8,21 @@
 #include "state/linux_compat/resend_window.h"
 
 namespace rangefs {
+namespace {
+
+bool has_overlapping_lock(const FileState& file, const Holder& holder, LockRange range) {
+  return std::ranges::any_of(file.locks.list_overlapping_locks(range), [&](const HeldLock& lock) {
+    return file.lock_owners.at(lock.owner).holder == &holder;
+  });
+}
+
+}  // namespace
+
+bool KernelClientGuard::may_rely_on_locks() const {
+  ServerState& server = compound_.get_server();
+  return is_kernel_client() && (server.kernel_clients.has_peer_groups ||
+                                may_be_lock_user(server, compound_.get_client()));
+}
 
 void KernelClientGuard::record_request(const nfs::SequenceArgs& sequence) {
   if (!is_kernel_client()) return;
@@ -18,7 +33,10 @@ void KernelClientGuard::record_unknown_session() { record_lost_request(compound_
 
 Status KernelClientGuard::check_operation(const nfs::WriteArgs& args) {
   if (!is_kernel_client()) return Status::kOk;
-  return begin_change(make_request_key(compound_.current.file_id, args), true);
+  const FileId file_id = compound_.current.file_id;
+  const LockRange range = LockRange::from_length(args.offset, args.data.size())
+                              .value_or(LockRange{args.offset, args.offset});
+  return begin_change(make_request_key(file_id, args), true, WrittenBytes{file_id, range});
 }
 
 Status KernelClientGuard::check_operation(const nfs::RenameArgs& args) {
@@ -37,13 +55,22 @@ Status KernelClientGuard::check_operation(const nfs::OpenArgs& args) {
              : Status::kOk;
 }
 
-Status KernelClientGuard::begin_change(uint64_t key, bool survives_its_program) {
+Status KernelClientGuard::begin_change(uint64_t key, bool survives_its_program,
+                                       std::optional<WrittenBytes> written_bytes) {
   if (compound_.progress.pending_change) return Status::kOk;
   Client& client = compound_.get_client();
   const std::scoped_lock lock{client.mutex};
-  RANGEFS_ASSIGN_OR_RETURN(entry_key, begin_attempt(compound_.get_server(), client, key));
+  RANGEFS_ASSIGN_OR_RETURN(entry_key,
+                           begin_attempt(compound_.get_server(), client, key, written_bytes));
   compound_.progress.pending_change = {entry_key, survives_its_program};
   return Status::kOk;
+}
+
+PendingChange KernelClientGuard::get_current_change() const {
+  const auto& attempt = compound_.progress.pending_change;
+  if (!attempt) return {.start_time = compound_.get_server().get_lease_time()};
+  const std::scoped_lock lock{compound_.get_client().mutex};
+  return compound_.get_client().kernel.pending_changes.at(attempt->key);
 }
 
 Status KernelClientGuard::finish_operation(Status status) {
@@ -69,13 +96,26 @@ Status KernelClientGuard::check_change() {
 
 Status KernelClientGuard::check_write(const FileState& file, Holder* holder, const OpenState* open,
                                       LockRange range) {
-  return is_kernel_client() && holder != nullptr && is_superseded_write(file, *holder, open, range)
-             ? Status::kIo
-             : Status::kOk;
+  if (!is_kernel_client() || holder == nullptr) return Status::kOk;
+  const bool is_superseded =
+      is_superseded_write(file, *holder, open, range) || get_current_change().is_superseded;
+  // Linux unlocks the written file itself only after its writes.
+  return is_superseded && !has_overlapping_lock(file, *holder, range) ? Status::kIo : Status::kOk;
 }
 
 void KernelClientGuard::record_write(FileState& file, LockRange range) {
-  supersede_range(file, file.find_holder(compound_.get_client()), range);
+  const Holder* writer = file.find_holder(compound_.get_client());
+  supersede_range(file, writer, range);
+  if (!compound_.get_server().kernel_clients.has_peer_groups) return;
+  const auto& attempt = compound_.progress.pending_change;
+  const LeaseTime start_time = get_current_change().start_time;
+  for (const auto& [client_serial, holder] : file.holders) {
+    if (!holder->client->is_linux) continue;
+    const std::scoped_lock lock{holder->client->mutex};
+    supersede_pending_writes(
+        *holder->client, {file.id, range}, start_time,
+        attempt && holder.get() == writer ? std::optional{attempt->key} : std::nullopt);
+  }
 }
 
 Status KernelClientGuard::check_lock(const FileState& file, std::string_view owner,
@@ -114,9 +154,7 @@ void KernelClientGuard::record_lock_change(FileState& file, std::string_view own
 
 void KernelClientGuard::record_reclaimed_open(Holder& holder, OpenState& open) {
   // After RECLAIM_COMPLETE no reclaim is granted, so the window never opens twice.
-  if (may_be_lock_user(compound_.get_server(), compound_.get_client())) {
-    open_resend_window(holder, open);
-  }
+  if (may_rely_on_locks()) open_resend_window(holder, open);
 }
 
 Status KernelClientGuard::check_reclaim(nfs::Op op, Status status) {
@@ -138,7 +176,7 @@ bool KernelClientGuard::complete_reclaim() {
   const std::shared_ptr<Client>& client = compound_.session->client;
   client->kernel.resend_window.start_time = server.get_lease_time();
   start_lock_user_expiry(server, client);
-  if (!client->recovery || !may_be_lock_user(server, *client)) return false;
+  if (!client->recovery || !may_rely_on_locks()) return false;
   adopt_lost_requests(server, client);
   return true;
 }

@@ -64,7 +64,12 @@ class KernelClientGuard {
     return compound_.session && compound_.get_client().is_linux;
   }
   /// Makes the current operation a pending change, unless it is one already.
-  Status begin_change(uint64_t key, bool survives_its_program);
+  Status begin_change(uint64_t key, bool survives_its_program,
+                      std::optional<WrittenBytes> written_bytes = {});
+  /// That of the current operation. Another implementation's begins now.
+  [[nodiscard]] PendingChange get_current_change() const;
+  /// Whether a lock of the client, here or in another replica group, may guard its changes.
+  [[nodiscard]] bool may_rely_on_locks() const;
 
   Compound& compound_;
 };

@@ -31,13 +31,16 @@ auto& add_change(KernelClientState& state, uint64_t key, LeaseTime now) {
   auto& changes = state.pending_changes;
   if (changes.size() >= kMaxPendingChangeCount && !changes.contains(key)) key = kOverflowKey;
   auto& entry = *changes.try_emplace(key).first;
-  if (!is_pending(entry.second, now)) entry.second.start_time = now;
+  if (PendingChange& change = entry.second; !is_pending(change, now)) {
+    change = {.start_time = now, .refused_retry_count = change.refused_retry_count};
+  }
   return entry;
 }
 
 }  // namespace
 
-NfsResult<uint64_t> begin_attempt(const ServerState& server, Client& client, uint64_t key) {
+NfsResult<uint64_t> begin_attempt(const ServerState& server, Client& client, uint64_t key,
+                                  std::optional<WrittenBytes> written_bytes) {
   auto& [entry_key, change] = add_change(client.kernel, key, server.get_lease_time());
   if (change.refused_retry_count > 0) {
     --change.refused_retry_count;
@@ -46,6 +49,7 @@ NfsResult<uint64_t> begin_attempt(const ServerState& server, Client& client, uin
   }
   if (change.awaited_retry_count > 0) --change.awaited_retry_count;
   ++change.executing_count;
+  if (entry_key != kOverflowKey) change.written_bytes = written_bytes;
   return entry_key;
 }
 
@@ -66,6 +70,16 @@ void await_retry(ServerState& server, const std::shared_ptr<Client>& client, uin
                             const std::scoped_lock lock{alive->mutex};
                             erase_if_finished(context.server, alive->kernel, erased_key);
                           });
+}
+
+void supersede_pending_writes(Client& client, WrittenBytes bytes, LeaseTime start_time,
+                              std::optional<uint64_t> own_key) {
+  for (auto& [key, change] : client.kernel.pending_changes) {
+    const auto& pending = change.written_bytes;
+    change.is_superseded |= key != own_key && change.start_time <= start_time && pending &&
+                            pending->file_id == bytes.file_id &&
+                            pending->range.overlaps(bytes.range);
+  }
 }
 
 bool settle_changes(const ServerState& server, Client& client, LeaseTime start_time) {

@@ -7,6 +7,9 @@
 // retry. None of the client's locks passes on while an earlier change is pending. A retry that is
 // overdue stops being pending, and fails if it arrives after all.
 //
+// Another replica group releases its locks without knowing that. In a cluster, a pending write is
+// therefore also *superseded* by any later change of its bytes, and then fails.
+//
 // Every function requires `client.mutex`.
 
 #include "state/model/compound.h"
@@ -19,7 +22,8 @@ inline constexpr Duration kRetryMargin = std::chrono::milliseconds{300};
 
 /// Starts an attempt of the change with `key`, and returns the key for `end_attempt`. Fails if the
 /// attempt is an overdue retry.
-NfsResult<uint64_t> begin_attempt(const ServerState& server, Client& client, uint64_t key);
+NfsResult<uint64_t> begin_attempt(const ServerState& server, Client& client, uint64_t key,
+                                  std::optional<WrittenBytes> written_bytes);
 
 /// `is_retried` is whether Linux will send the request again, even if its program is killed.
 void end_attempt(ServerState& server, const std::shared_ptr<Client>& client, uint64_t key,
@@ -27,6 +31,11 @@ void end_attempt(ServerState& server, const std::shared_ptr<Client>& client, uin
 
 /// Counts a request that failed on the client's previous session.
 void await_retry(ServerState& server, const std::shared_ptr<Client>& client, uint64_t key);
+
+/// Marks the client's pending writes of `bytes` that began by `start_time`, except the one with
+/// `own_key`.
+void supersede_pending_writes(Client& client, WrittenBytes bytes, LeaseTime start_time,
+                              std::optional<uint64_t> own_key);
 
 /// Returns whether no change that began by `start_time` is pending. The caller has waited since
 /// then, and relies on a true result: it makes those changes' overdue retries fail.

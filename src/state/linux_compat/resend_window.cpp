@@ -100,10 +100,6 @@ bool is_superseded_write(const FileState& file, Holder& holder, const OpenState*
   const LockTable* superseded = find_superseded_ranges(holder);
   if (superseded == nullptr || (open != nullptr && !open->may_resend_writes)) return false;
   const std::vector<HeldLock> locks = file.locks.list_overlapping_locks(range);
-  const bool has_own_lock = std::ranges::any_of(locks, [&](const HeldLock& lock) {
-    return file.lock_owners.at(lock.owner).holder == &holder;
-  });
-  if (has_own_lock) return false;
   if (get_phase(holder) == Phase::kBeforeFirstLock) {
     return !locks.empty() || superseded->find_first_lock(kAllWrites, range);
   }

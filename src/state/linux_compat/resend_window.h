@@ -28,8 +28,8 @@ void advance_resend_window(const ServerState& server, Client& client,
 /// only bytes that other clients guard with an exclusive lock on those same bytes.
 [[nodiscard]] bool admit_lock(const ServerState& server, Client& client, uint64_t key);
 
-/// Whether a write of `range` may be a resent one that would undo another client's work. `open` is
-/// null for a delegation's stateid.
+/// Whether a write of `range` may be a resent one that would undo another client's work, unless
+/// `holder` has a lock on it. `open` is null for a delegation's stateid.
 [[nodiscard]] bool is_superseded_write(const FileState& file, Holder& holder, const OpenState* open,
                                        LockRange range);
 

@@ -4,9 +4,16 @@
 #include <map>
 #include <set>
 
+#include "locks/lock_types.h"
 #include "state/model/timer_queue.h"
+#include "storage/store_types.h"
 
 namespace rangefs {
+
+struct WrittenBytes {
+  FileId file_id = 0;
+  LockRange range;
+};
 
 /// The requests of one Linux client that make the same change. See
 /// state/linux_compat/pending_changes.h.
@@ -15,7 +22,9 @@ struct PendingChange {
   LeaseTime retry_reply_time = LeaseTime::min();  ///< Of the latest reply that causes a retry.
   uint32_t executing_count = 0;
   uint32_t awaited_retry_count = 0;
-  uint32_t refused_retry_count = 0;  ///< Retries that were overdue, and so must fail.
+  uint32_t refused_retry_count = 0;           ///< Retries that were overdue, and so must fail.
+  std::optional<WrittenBytes> written_bytes;  ///< Of a WRITE.
+  bool is_superseded = false;  ///< Another request has changed those bytes since `start_time`.
 };
 
 /// An executing operation that counts in a PendingChange.

@@ -6,33 +6,9 @@ learns of the loss. With --control its write precedes the partition.
 """
 
 import json
-import pathlib
-import sys
 
 from cluster_harness import IS_CONTROL, run_scenario, wait_until
-
-sys.path.insert(0, str(pathlib.Path(__file__).parent.parent / "wire"))
-import nfs_client  # noqa: E402
-import wire_format as wire  # noqa: E402
-
-LEASE_SECONDS = 5
-
-
-def connect_kernel_client(member):
-    nfs_client.LOOPBACK = member.host
-    client = nfs_client.Client(2049, LEASE_SECONDS)
-    client.request_timeout = 40
-    client.credentials = wire.Credentials(1000, 1000)
-    client._owner, client._verifier = b"Linux NFSv4.1 desktop", b"boottime"
-    client.establish_session()
-    client.complete_reclaim()
-    return client
-
-
-def create_file(client, volume, name):
-    root, *request = client.build_open_request(name, create_mode=0o666)
-    reply = client.call([root, wire.build_lookup(volume), *request], nfs_client.RETRY_LATER)
-    return client.adopt_open(nfs_client.expect_status(reply, "OPEN"))
+from raw_kernel_client import LEASE_SECONDS, connect_kernel_client, create_file, wire
 
 
 def check_change(cluster):
