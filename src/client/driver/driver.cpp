@@ -279,7 +279,8 @@ Result<void> Driver::start() {
     return {};
   }
   Error result = error.value_or(Error{.code = ErrorCode::kConnectionFailed});
-  result.detail = fmt::format("{}: creating a session", fmt::join(options_.addresses, ","));
+  result.detail = fmt::format("{}: {}", fmt::join(options_.addresses, ","),
+                              result.detail.empty() ? "creating a session" : result.detail);
   channel.core.abort(result);
   return tl::make_unexpected(std::move(result));
 }
