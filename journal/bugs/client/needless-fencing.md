@@ -20,3 +20,8 @@ share their state.
 **Tests.** The fault cases 1.14.
 
 **Cost.** None.
+
+**A second look at the open case.** Two designs were examined, and neither was built. An open could wait, as locks and writes
+do, while the client's locks in another group are past their deadline. That is exact, but the client cannot tell a group that
+is about to report a loss from one that is down, so each long outage would stop reads in the healthy groups. Or the loss
+could be kept for each `File`, which spares the late one only if no request on its shared state is pending.

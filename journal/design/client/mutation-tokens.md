@@ -25,3 +25,10 @@ an abandoned mutation holds back releases, and the open's own CLOSE is a release
 registered twice, and needs only once.
 
 **Cost.** The fast path reads the same fields as before.
+A delegated lock, cached 4 KiB read and unlock through the C API, with both libraries in turn on a loaded host (thread CPU
+time, best of 20 batches, in ns):
+
+| Library | Runs | Median |
+|---|---|---|
+| 0.4.0 | 277, 291, 275, 243, 290 | 277 |
+| With tokens | 256, 267, 251, 281, 363 | 267 |
