@@ -1,7 +1,7 @@
 #include "cli/mount_supervisor.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
+#include <absl/strings/str_join.h>
 #include <fcntl.h>
 #include <spawn.h>
 #include <spdlog/spdlog.h>
@@ -11,10 +11,13 @@
 
 #include <condition_variable>
 #include <csignal>
+#include <cstring>
 #include <fstream>
 
 #include "base/time.h"
+#include "mount/mountpoint.h"
 #include "net/error.h"
+#include "net/mount_key.h"
 
 namespace rangefs {
 namespace {
@@ -74,41 +77,41 @@ UniqueFd try_lock_file(const fs::path& path) {
   return file;
 }
 
-/// Returns 0 or an errno value. O_PATH avoids requests that a live mount would send to the server.
-int check_directory(const fs::path& path) {
-  return UniqueFd(open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC)) ? 0 : errno;
-}
-
-NetResult<void> write_key_file(const fs::path& path, const std::string& secret) {
-  if (read_from_offset(path, 0) == secret) return {};
+tl::expected<void, std::string> write_key_file(const fs::path& path, const std::string& text) {
+  if (read_from_offset(path, 0) == text) return {};
   const std::string temporary_path = path.native() + ".new";
   const UniqueFd file(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  if (!file || write(file.get(), secret.data(), secret.size()) != std::ssize(secret) ||
+  if (!file || write(file.get(), text.data(), text.size()) != std::ssize(text) ||
       rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return make_system_error(errno, fmt::format("cannot write {}", path.native()));
+    return tl::make_unexpected(
+        fmt::format("cannot write {}: {}", path.native(), std::strerror(errno)));
   }
   return {};
 }
 
-/// Whether a single server of version 0.3.0 or earlier started the mount process `pid`.
-bool is_limited_to_unix_socket(const std::string& pid) {
-  const std::string command = read_from_offset("/proc/" + pid + "/cmdline", 0);
-  const std::vector<std::string> arguments = absl::StrSplit(command, '\0');
-  return arguments.size() > 2 && arguments[2].starts_with("unix:") &&
-         arguments[2].find(',') == std::string::npos &&
-         command.find("mount_key=") == std::string::npos;
+}  // namespace
+
+tl::expected<void, std::string> MountSupervisor::check_data_directory(
+    const fs::path& data_directory) {
+  const std::string path = data_directory / "";
+  if (path.find(',') == std::string::npos && path.find(":/") == std::string::npos) return {};
+  return tl::make_unexpected(
+      fmt::format(R"(data_dir={}: with mount, the path must contain neither "," nor ":/")",
+                  data_directory.native()));
 }
 
-}  // namespace
+tl::expected<void, std::string> MountSupervisor::write_server_keys(
+    const fs::path& data_directory, const std::vector<std::string>& public_keys) {
+  return write_key_file(get_server_keys_path(data_directory / kKeyFileName),
+                        absl::StrJoin(public_keys, "\n"));
+}
 
 tl::expected<std::unique_ptr<MountSupervisor>, std::string> MountSupervisor::start(
     MountSupervisorOptions options) {
   const fs::path lock_path = options.data_directory / kLockFileName;
-  if (const int error = check_directory(options.mountpoint); error != 0 && error != ENOTCONN) {
+  if (const auto path = mount::resolve_mountpoint(options.mountpoint); !path) {
     return tl::make_unexpected(
-        make_system_error(error, fmt::format("mount={}", options.mountpoint.native()))
-            .value()
-            .message);
+        fmt::format("mount={}: {}", options.mountpoint.native(), path.error()));
   }
   if (!try_lock_file(lock_path)) {
     const std::string description = read_from_offset(lock_path, 0);
@@ -118,19 +121,12 @@ tl::expected<std::unique_ptr<MountSupervisor>, std::string> MountSupervisor::sta
           fmt::format("mount={}: this data directory is still mounted at {}; unmount that first",
                       options.mountpoint.native(), running_mountpoint));
     }
-    if (!options.mount_secret.empty() &&
-        is_limited_to_unix_socket(description.substr(0, description.find(' ')))) {
-      return tl::make_unexpected(
-          fmt::format("mount={}: the running mount is of an earlier version, and would lose its "
-                      "locks at a failover; unmount it first",
-                      options.mountpoint.native()));
-    }
     spdlog::info("{} is still mounted", options.mountpoint.native());
   }
   if (const auto written =
           write_key_file(options.data_directory / kKeyFileName, options.mount_secret);
       !written) {
-    return tl::make_unexpected(written.error().message);
+    return tl::make_unexpected(written.error());
   }
   std::unique_ptr<MountSupervisor> supervisor(new MountSupervisor(std::move(options)));
   supervisor->thread_ = std::jthread(
@@ -151,7 +147,9 @@ void MountSupervisor::run_supervisor(const std::stop_token& stop_token) {
     }
     const Duration elapsed = BootClock::now() - start_time;
     if (child_pid_ < 0 && elapsed >= restart_delay) {
-      if (const UniqueFd lock_file = try_lock_file(options_.data_directory / kLockFileName)) {
+      // A running mount's lock file is gone if the data directory has been emptied or replaced.
+      if (const UniqueFd lock_file = try_lock_file(options_.data_directory / kLockFileName);
+          lock_file && !mount::has_running_mount(options_.mountpoint)) {
         restart_delay = elapsed > 2 * kMaxRestartDelay
                             ? kPollInterval
                             : std::min<Duration>(2 * restart_delay, kMaxRestartDelay);

@@ -19,13 +19,19 @@ struct MountSupervisorOptions {
 };
 
 /// Keeps one `rangefs mount` process running. That process has its own session and outlives the
-/// server, so that its programs keep their locks across a restart. It inherits a lock on
-/// mount.lock, by which the next server finds it alive instead of starting another.
+/// server, so that its programs keep their locks across a restart. The next server finds it by its
+/// mountpoint's MountRecord or, until it has mounted, by the lock on mount.lock that it inherits.
 /// Destruction ends supervision and leaves the mount running.
 class MountSupervisor {
  public:
-  /// Fails if the mountpoint is not a directory, or if a running mount cannot follow a failover.
-  /// Errors of the mount process are logged.
+  /// Fails if the arguments of `rangefs mount` cannot name a file in `data_directory`.
+  static tl::expected<void, std::string> check_data_directory(
+      const std::filesystem::path& data_directory);
+  /// Replaces the public keys of the servers that the mount accepts, besides its own group's.
+  static tl::expected<void, std::string> write_server_keys(
+      const std::filesystem::path& data_directory, const std::vector<std::string>& public_keys);
+
+  /// Fails if the mountpoint is not a directory. Errors of the mount process are logged.
   static tl::expected<std::unique_ptr<MountSupervisor>, std::string> start(
       MountSupervisorOptions options);
 

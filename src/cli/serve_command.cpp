@@ -47,6 +47,23 @@ void notify_service_manager(std::string_view message) {
          reinterpret_cast<const sockaddr*>(&address), offsetof(sockaddr_un, sun_path) + length);
 }
 
+/// Meanwhile reports readiness, and reloads the settings at each SIGHUP.
+int wait_for_stop_signal(ServerDaemon& daemon, const sigset_t& signals) {
+  constexpr timespec kPollInterval{.tv_nsec = 100'000'000};
+  for (bool is_ready = false;;) {
+    if (!is_ready && daemon.poll_readiness()) {
+      is_ready = true;
+      notify_service_manager("READY=1");
+    }
+    const int signal_number = sigtimedwait(&signals, nullptr, is_ready ? nullptr : &kPollInterval);
+    if (signal_number == SIGHUP) {
+      daemon.reload_settings();
+    } else if (signal_number > 0) {
+      return signal_number;
+    }
+  }
+}
+
 tl::expected<void, std::string> run_server(const ServeConfigParser& parser) {
   auto config = parser.load_config();
   if (!config) return tl::make_unexpected(config.error());
@@ -72,12 +89,7 @@ tl::expected<void, std::string> run_server(const ServeConfigParser& parser) {
   const std::jthread heap_reserve_thread = start_heap_reserve_thread();
   ServerDaemon daemon(std::move(*config), [&parser] { return parser.load_config(); });
   if (auto started = daemon.start(); !started) return started;
-  notify_service_manager("READY=1");
-
-  int signal_number = 0;
-  while (sigwait(&awaited_signals, &signal_number) == 0 && signal_number == SIGHUP) {
-    daemon.reload_settings();
-  }
+  const int signal_number = wait_for_stop_signal(daemon, awaited_signals);
   spdlog::info("received SIG{}, stopping", sigabbrev_np(signal_number));
   notify_service_manager("STOPPING=1");
   // A second signal ends the process at once, which is as safe as a crash.

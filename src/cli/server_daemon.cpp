@@ -58,6 +58,9 @@ tl::expected<void, std::string> ServerDaemon::start() {
   if (!std::ranges::all_of(config_.transport.listen_endpoints, &Endpoint::is_unix)) {
     RANGEFS_RETURN_IF_ERROR(check_tcp_peer_lookup());
   }
+  if (!config_.mountpoint.empty()) {
+    RANGEFS_RETURN_IF_ERROR(MountSupervisor::check_data_directory(config_.data_directory));
+  }
   auto saved_rules = read_saved_rules(config_.data_directory);
   RANGEFS_RETURN_IF_ERROR(saved_rules);
   saved_rules_ = std::move(*saved_rules);
@@ -137,8 +140,10 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
   rule_options.update_mount_hosts = [this, group](EtcdClient& etcd, bool is_primary) {
     return exchange_mount_hosts(etcd, group,
                                 {config_.node_name, !config_.mountpoint.empty(), is_primary})
-        .map([this](MountHosts hosts) {
-          access_->get_control()->set_mount_hosts(std::move(hosts));
+        .and_then([this](ClusterMountKeys keys) -> EtcdClient::Result<void> {
+          access_->get_control()->set_mount_hosts(std::move(keys.hosts));
+          if (config_.mountpoint.empty()) return {};
+          return MountSupervisor::write_server_keys(config_.data_directory, keys.server_keys);
         });
   };
   shared_rules_ = std::make_unique<SharedRules>(std::move(rule_options), saved_rules_);
@@ -188,6 +193,21 @@ tl::expected<void, std::string> ServerDaemon::start_mount(
               .server_address = fmt::to_string(fmt::join(addresses, ",")),
               .mount_secret = node_ ? derive_mount_secret(node_->get_config().secret) : ""})
       .map([this](auto supervisor) { mount_ = std::move(supervisor); });
+}
+
+bool ServerDaemon::poll_readiness() {
+  constexpr std::chrono::seconds kUnavailabilityTimeout{10};
+  if (!node_) return true;
+  const GroupStatus status = node_->get_status();
+  if (!status.unavailability_reason.empty()) {
+    const TimePoint now = BootClock::now();
+    unavailability_start_time_ = unavailability_start_time_.value_or(now);
+    return now - *unavailability_start_time_ >= kUnavailabilityTimeout;
+  }
+  unavailability_start_time_.reset();
+  return std::ranges::any_of(status.members, [&](const MemberStatus& member) {
+    return member.name == status.node && member.is_in_sync;
+  });
 }
 
 std::unique_ptr<MountSupervisor> ServerDaemon::take_mount() {

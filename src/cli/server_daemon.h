@@ -31,6 +31,10 @@ class ServerDaemon {
   tl::expected<void, std::string> start();
   /// Precondition: `start` has succeeded. An error is logged.
   void reload_settings() { static_cast<void>(access_->reload_policy()); }
+  /// Whether the next member may be restarted: this one is in sync, or a single server. Also true
+  /// once the group has been unavailable for a while, because it may await members that are started
+  /// only after this one is ready. Precondition: `start` has succeeded.
+  [[nodiscard]] bool poll_readiness();
   /// Ends supervision of the mount, which keeps running unless `should_unmount` is set and no
   /// program is using it.
   void release_mount(bool should_unmount);
@@ -65,8 +69,9 @@ class ServerDaemon {
   std::unique_ptr<MountSupervisor> mount_;
   bool is_stopping_ = false;
   std::unique_ptr<VolumeService> volumes_;
-  SavedRules saved_rules_;                     ///< As they were at the start.
-  std::unique_ptr<SharedRules> shared_rules_;  ///< Null for a single server.
+  std::optional<TimePoint> unavailability_start_time_;  ///< For `poll_readiness`.
+  SavedRules saved_rules_;                              ///< As they were at the start.
+  std::unique_ptr<SharedRules> shared_rules_;           ///< Null for a single server.
 };
 
 }  // namespace rangefs

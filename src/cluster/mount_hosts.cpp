@@ -22,23 +22,25 @@ EtcdClient::Result<MountsByGroup> decode_mounts(const EtcdClient::Entry& entry) 
   return tl::make_unexpected(error.what());
 }
 
-MountHosts collect_hosts(const MountsByGroup& groups) {
-  MountHosts hosts;
+ClusterMountKeys collect_keys(const MountsByGroup& groups) {
+  ClusterMountKeys keys;
   for (const auto& [group_name, mounts] : groups) {
-    if (!mounts.addresses.empty()) hosts.public_keys.push_back(mounts.public_key);
+    if (!mounts.public_key.empty()) keys.server_keys.push_back(mounts.public_key);
+    if (!mounts.addresses.empty()) keys.hosts.public_keys.push_back(mounts.public_key);
     for (const auto& [member_name, addresses] : mounts.addresses) {
       for (const std::string& text : addresses) {
-        if (const auto address = IpNetwork::parse(text)) hosts.addresses.push_back(*address);
+        if (const auto address = IpNetwork::parse(text)) keys.hosts.addresses.push_back(*address);
       }
     }
   }
-  return hosts;
+  return keys;
 }
 
 }  // namespace
 
-EtcdClient::Result<MountHosts> exchange_mount_hosts(EtcdClient& etcd, const GroupConfig& group,
-                                                    const MountHostRole& role) {
+EtcdClient::Result<ClusterMountKeys> exchange_mount_hosts(EtcdClient& etcd,
+                                                          const GroupConfig& group,
+                                                          const MountHostRole& role) {
   const std::string key = "/mount-hosts/" + group.root_group;
   const auto entry = etcd.get_entry(key);
   auto groups = entry.and_then(decode_mounts);
@@ -47,19 +49,19 @@ EtcdClient::Result<MountHosts> exchange_mount_hosts(EtcdClient& etcd, const Grou
   GroupMounts& own = (*groups)[group.name];
   const GroupMounts published = own;
   const std::string public_key = MountKey{derive_mount_secret(group.secret)}.get_public_key();
-  if (own.public_key != public_key && (own.addresses.empty() ? role.has_mount : role.is_primary)) {
-    own = {.public_key = public_key};
-  }
+  const bool may_replace_key =
+      role.is_primary || (own.addresses.empty() && (role.has_mount || own.public_key.empty()));
+  if (own.public_key != public_key && may_replace_key) own = {.public_key = public_key};
   own.addresses.erase(role.member_name);
   if (role.has_mount && own.public_key == public_key) {
     auto addresses = list_interface_addresses();
     if (!addresses) return tl::make_unexpected(addresses.error().message);
     own.addresses[role.member_name] = std::move(*addresses);
   }
-  if (own == published) return collect_hosts(*groups);
+  if (own == published) return collect_keys(*groups);
   return etcd.compare_and_swap(key, *entry, nlohmann::json(*groups).dump())
       .and_then(decode_mounts)
-      .map(collect_hosts);
+      .map(collect_keys);
 }
 
 }  // namespace rangefs

@@ -1,6 +1,6 @@
 #pragma once
 
-// Tells every server of a cluster the public keys and the addresses of the others' mounts. They are
+// Tells every server of a cluster each group's public key and the addresses of its mounts. They are
 // one JSON value in etcd, which each member restores. Reading it gives no access.
 
 #include "access/access_control.h"
@@ -15,8 +15,14 @@ struct MountHostRole {
   bool is_primary = false;  ///< Only a primary replaces the key of an earlier group secret.
 };
 
+struct ClusterMountKeys {
+  MountHosts hosts;                      ///< The mounts that a server accepts.
+  std::vector<std::string> server_keys;  ///< The servers that a mount accepts.
+};
+
 /// Updates this member's entry, and returns those of all members.
-EtcdClient::Result<MountHosts> exchange_mount_hosts(EtcdClient& etcd, const GroupConfig& group,
-                                                    const MountHostRole& role);
+EtcdClient::Result<ClusterMountKeys> exchange_mount_hosts(EtcdClient& etcd,
+                                                          const GroupConfig& group,
+                                                          const MountHostRole& role);
 
 }  // namespace rangefs

@@ -6,6 +6,7 @@
 #include <sys/mount.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cstring>
 #include <memory>
 
@@ -43,6 +44,16 @@ tl::expected<fs::path, std::string> resolve_mountpoint(const fs::path& path) {
       fs::read_symlink(fmt::format("/proc/self/fd/{}", directory.get()), error);
   if (error) return make_mountpoint_error(path, "/proc/self/fd: " + error.message());
   return canonical_path;
+}
+
+bool has_running_mount(const fs::path& path) {
+  const auto mountpoint = resolve_mountpoint(path);
+  if (!mountpoint) return false;
+  const auto records = MountRecord::list_records(*mountpoint, geteuid());
+  const std::optional<dev_t> device = read_device_number(mountpoint->c_str());
+  return records && std::ranges::any_of(*records, [&](const MountRecord& record) {
+           return record.get_device() == device && record.is_running();
+         });
 }
 
 tl::expected<uid_t, std::string> prepare_mountpoint(const fs::path& mountpoint) {

@@ -13,6 +13,9 @@ namespace rangefs::mount {
 [[nodiscard]] tl::expected<std::filesystem::path, std::string> resolve_mountpoint(
     const std::filesystem::path& path);
 
+/// Whether a process of root or this user serves a mount at `path`. Sends it no request.
+[[nodiscard]] bool has_running_mount(const std::filesystem::path& path);
+
 /// Detaches the remains of a killed mount process, which would otherwise block every restart. Fails
 /// if a running rangefs mount is at the canonical path `mountpoint`: programs would have
 /// descriptors of both mounts, and a lock on one does not cover the files of the other. Returns the

@@ -4,8 +4,8 @@
 
 namespace rangefs {
 
-/// How the mount of `serve --mount` authenticates itself to the other servers of its cluster: the
-/// X25519 key pair of a replica group. Thread-safe.
+/// How the mount of `serve --mount` and the other servers of its cluster authenticate each other:
+/// the X25519 key pair of a replica group. Thread-safe.
 class MountKey {
  public:
   /// `mount_secret` is a result of `derive_mount_secret`.
@@ -24,5 +24,10 @@ class MountKey {
 
 /// The result gives no access to the replication protocol.
 std::string derive_mount_secret(std::string_view group_secret);
+
+/// The file beside the mount secret's that lists the public keys which the mount accepts.
+inline std::string get_server_keys_path(const std::string& key_path) {
+  return key_path + ".servers";
+}
 
 }  // namespace rangefs

@@ -84,6 +84,18 @@ TEST(ServeMountOptionTest, NamesAMissingMountpoint) {
   EXPECT_THAT(result.output, HasSubstr("mount=" + directory.get_path("no")));
 }
 
+TEST(ServeMountOptionTest, RefusesADataDirectoryThatTheMountCannotName) {
+  const TemporaryDirectory directory;
+  const TemporaryDirectory mountpoint;
+  for (const std::string name : {"data,1", "data:"}) {
+    const CommandResult result = run_command(
+        {get_program_path(), "serve", "--data-dir", directory.get_path(name), "--log-size-mib=16",
+         "--listen=127.0.0.1:0", "--mount", mountpoint.get_path()});
+    EXPECT_EQ(result.exit_code, 1);
+    EXPECT_THAT(result.output, HasSubstr("data_dir=" + directory.get_path(name)));
+  }
+}
+
 /// Above every valid process ID.
 constexpr pid_t kNoPid = INT32_MAX;
 

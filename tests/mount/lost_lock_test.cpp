@@ -6,7 +6,6 @@
 #include <sys/mount.h>
 
 #include <csignal>
-#include <sstream>
 
 #include "mount/support/mount_fixture.h"
 
@@ -113,25 +112,8 @@ TEST_F(MountLostLockTest, ALostFlockFencesUntilItsLastDescriptorIsClosed) {
 
 enum class MountEnd { kKilled, kTerminated, kDetached };
 
-void enter_private_mount_namespace() {
-  ASSERT_EQ(unshare(CLONE_NEWNS), 0);
-  ASSERT_EQ(::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
-  // The copies would keep other tests' mounts in use.
-  std::istringstream table{read_text_file("/proc/self/mounts")};
-  for (std::string source, path, type, rest;
-       table >> source >> path >> type && std::getline(table, rest);) {
-    if (type == "fuse.rangefs") umount2(path.c_str(), MNT_DETACH);
-  }
-}
-
 class MountSuccessorTest : public MountLostLockTest, public testing::WithParamInterface<MountEnd> {
  protected:
-  void SetUp() override {
-    // Another test's new mount namespace would keep a copy of the previous mount in use.
-    if (geteuid() == 0) enter_private_mount_namespace();
-    MountLostLockTest::SetUp();
-  }
-
   ChildProcess& start_successor() {
     ChildProcess& process = successor_.emplace(std::vector<std::string>{
         get_program_path(), "mount", server_->get_address(), mount_->get_mountpoint()});

@@ -1,12 +1,11 @@
 #include "client/driver/connector.h"
 
 #include <algorithm>
-#include <fstream>
 #include <map>
 #include <random>
 #include <set>
 
-#include "net/mount_key.h"
+#include "client/driver/mount_key_store.h"
 #include "net/socket.h"
 #include "wire/rpc.h"
 
@@ -66,24 +65,17 @@ class PendingHandshakes {
   std::map<std::string, std::pair<PendingConnection, TimePoint>> entries_;
 };
 
-std::string mount_key_path;
-
-// A single server writes the file when it becomes a member, which its mount outlives.
-std::optional<MountKey> read_mount_key() {
-  std::string secret;
-  if (mount_key_path.empty() || !(std::ifstream(mount_key_path) >> secret)) return std::nullopt;
-  return MountKey(secret);
-}
+std::optional<MountKeyStore> mount_key_store;
 
 /// Returns nothing if the server rejects the procedure. That still shows that it runs, whereas the
-/// kernel of a paused server accepts connections too. Starts TLS if the server accepts `key`.
-NetResult<std::optional<MemberList>> request_member_list(Stream& stream,
-                                                         const std::optional<MountKey>& key,
+/// kernel of a paused server accepts connections too. With `keys`, starts TLS, and fails unless the
+/// server has one of the trusted keys.
+NetResult<std::optional<MemberList>> request_member_list(Stream& stream, const MountKeys* keys,
                                                          TimePoint deadline) {
   XdrWriter writer;
   begin_record(writer, 0, MessageType::kCall);
   writer(CallHeader{.procedure = kListMembersProcedure});
-  if (key) writer(key->get_public_key());
+  if (keys != nullptr) writer(keys->own_key.get_public_key());
   if (auto sent = stream.write_all(finish_record(writer), deadline); !sent) {
     return tl::make_unexpected(sent.error());
   }
@@ -99,12 +91,19 @@ NetResult<std::optional<MemberList>> request_member_list(Stream& stream,
       MessagePrefix prefix;
       ReplyHeader header;
       MemberList list;
-      if (std::string_view server_key; key && XdrReader{record}(prefix, header, server_key) &&
-                                       header.verifier.body == kStartTlsVerifier) {
-        return key->create_context(TlsRole::kClient, server_key)
+      if (keys != nullptr) {
+        std::string_view server_key;
+        // A group learns of a new mount's key, and the mount of a new group's, with a delay.
+        if (!XdrReader{record}(prefix, header, server_key) ||
+            header.verifier.body != kStartTlsVerifier || !keys->trusts_server(server_key)) {
+          return make_net_error(EACCES,
+                                "the server has no mount key of this cluster, or "
+                                "does not know this mount's");
+        }
+        return keys->own_key.create_context(TlsRole::kClient, server_key)
             .and_then(
                 [&](const TlsContext& context) { return stream.start_tls(context, {}, deadline); })
-            .and_then([&] { return request_member_list(stream, std::nullopt, deadline); });
+            .and_then([&] { return request_member_list(stream, nullptr, deadline); });
       }
       const bool has_list = XdrReader{record}(prefix, header, list) && header.is_success();
       return has_list ? std::optional{std::move(list)} : std::nullopt;
@@ -117,7 +116,9 @@ NetResult<std::optional<MemberList>> request_member_list(Stream& stream,
 
 }  // namespace
 
-void set_mount_key_path(std::string path) { mount_key_path = std::move(path); }
+void set_mount_key_path(std::string path) {
+  if (!path.empty()) mount_key_store.emplace(std::move(path));
+}
 
 Connector::Connector(std::vector<Endpoint> endpoints, std::optional<TlsSettings> tls)
     : tls_(std::move(tls)), addresses_(std::move(endpoints)) {}
@@ -144,13 +145,15 @@ NetResult<Stream> Connector::open_stream(const Endpoint& endpoint, NetResult<Uni
 
 NetResult<void> Connector::check_server(const Endpoint& endpoint, Stream& stream,
                                         TimePoint deadline) {
-  const std::optional<MountKey> key = read_mount_key();
-  const auto answer =
-      request_member_list(stream, endpoint.is_unix() ? std::nullopt : key, deadline);
+  const auto keys = mount_key_store ? mount_key_store->load_keys() : std::nullopt;
+  // Otherwise the permissions of the socket, or a certificate, identify the server.
+  const bool needs_keys = mount_key_store && !endpoint.is_unix() && !tls_;
+  if (needs_keys && !keys) return make_net_error(EACCES, "the file of mount_key has no key");
+  const auto answer = request_member_list(stream, needs_keys ? &*keys : nullptr, deadline);
   if (!answer) return tl::make_unexpected(answer.error());
   const MemberList* list = *answer ? &**answer : nullptr;
   const std::lock_guard lock{mutex_};
-  if (!addresses_.record_answer(endpoint, list, key.has_value())) {
+  if (!addresses_.record_answer(endpoint, list, keys.has_value())) {
     return make_net_error(ECONNREFUSED, "the server is not a member of this replica group");
   }
   if (list != nullptr && !list->is_serving) {
@@ -210,7 +213,7 @@ Result<Stream> Connector::connect(TimePoint deadline, bool has_state,
     const int error_number = stream.error().error_number;
     if (error.detail.empty() || now < deadline) error.detail = stream.error().message;
     if (now >= deadline || (error_number == EPROTO && deadline != TimePoint::max())) break;
-    if (error_number == EPROTO && on_protocol_error &&
+    if ((error_number == EPROTO || error_number == EACCES) && on_protocol_error &&
         reported_messages.insert(error.detail).second) {
       on_protocol_error(error.detail);
     }

@@ -18,8 +18,8 @@ struct TlsSettings {
   std::string server_name;  ///< Empty means the host of the address.
 };
 
-/// Makes every connection of this process offer the MountKey in the file at `path`, whenever that
-/// exists. Call it before the first client starts.
+/// Makes every TCP connection of this process authenticate both sides with the keys of a
+/// MountKeyStore, unless `path` is empty. Call it before the first connection.
 void set_mount_key_path(std::string path);
 
 /// Finds the member of a replica group that is serving, also at an address that only another

@@ -21,9 +21,9 @@ for line in sys.stdin:
 """
 
 
-def request_write(holder):
+def request_write(holder, timeout=10):
     print("posted", file=holder.stdin, flush=True)
-    return call_with_timeout(lambda: holder.stdout.readline().strip(), 10)
+    return call_with_timeout(lambda: holder.stdout.readline().strip(), timeout)
 
 
 def check_write(holder):
