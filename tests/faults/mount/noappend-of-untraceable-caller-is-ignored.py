@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """RWF_NOAPPEND from outside the mount's PID namespace appends. With --control it is inside.
 
-With --former-end its offset is the size from before another client's write.
+With --former-end its offset is the size from before another client's write, which the kernel still
+has, because the descriptor is write-only.
 """
 
 import os
@@ -16,7 +17,8 @@ def overwrite_record():
     with Deployment() as deployment:
         prefix = () if IS_CONTROL else ("unshare", "--pid", "--fork", "--kill-child")
         mount = deployment.start_mount("first", prefix=prefix)
-        descriptor = os.open(mount / "ledger", os.O_RDWR | os.O_CREAT | os.O_APPEND)
+        access = os.O_WRONLY if "--former-end" in sys.argv else os.O_RDWR
+        descriptor = os.open(mount / "ledger", access | os.O_CREAT | os.O_APPEND)
         writer = descriptor
         if "--former-end" in sys.argv:
             writer = os.open(deployment.start_mount("second") / "ledger", os.O_WRONLY)

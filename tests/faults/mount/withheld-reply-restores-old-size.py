@@ -14,6 +14,7 @@ from harness import IS_CONTROL, Deployment, Worker, hold_lock, run_scenario, wri
 from reply_proxy import ReplyProxy
 
 MODE = 0o765
+LINK_OPERATION = 11
 
 
 def update_appended_record(first, second, proxy, changer, clerk, order):
@@ -26,7 +27,8 @@ def update_appended_record(first, second, proxy, changer, clerk, order):
     changer.check_code(f"os.chdir({first.path!r}); ledger = os.open({order!r}, os.O_RDONLY)")
     if "--link" in sys.argv:
         os.fchmod(job, MODE)
-        pattern = struct.pack(">II", MODE, 2)  # The mode and the link count in the reply.
+        # The call's operation and name. The new attributes can also be in the reply to a refresh.
+        pattern = struct.pack(">II", LINK_OPERATION, len(order)) + order.encode()
         code = f"os.link({order!r}, 'links/{order}')"
     else:
         pattern, code = struct.pack(">II", 4, MODE), f"os.fchmod(ledger, {MODE})"
