@@ -20,3 +20,6 @@ To find it, each examination would have to read every descriptor on the host, an
 
 **Cost.** One read of /proc for each new lock owner, and a scan of the processes at each examination of such a
 holder. A real deadlock is not reported while that holder shares a description of the file.
+
+**The search was replaced.** No scan finds every sharer, so a process that holds an OFD lock, a `flock` or a lock of unknown kind is now
+in no reported deadlock, as in Linux. `--daemon` passes. More real deadlocks go unreported (4.13).

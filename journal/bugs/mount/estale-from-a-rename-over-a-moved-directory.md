@@ -19,3 +19,8 @@ wrong answer in place of a harmless error.
 **Test.** `mount/rename-over-twice-moved-directory`.
 
 **Cost.** Two round trips for such a rename.
+
+**Further options, by reasoning only.** The repeated LOOKUP could hide the target, or give it a node ID that nobody else gets, so that
+the kernel marks no live inode as dead. Either unhashes the target's entry. If the rename then fails, `getcwd` in that directory gives
+`ENOENT`, which is again a wrong answer in place of a harmless error. Reserving the name at the server from that LOOKUP to the RENAME
+needs a timeout, so it would only make the error rarer.

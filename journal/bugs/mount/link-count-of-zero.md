@@ -20,3 +20,7 @@ passed once. But each `stat` of a file that once had two links then took 3.4 to 
 for all of them, so it was dropped.
 
 **Cost.** For such a file, a read of /proc at each LOOKUP and a round trip for each link.
+
+**Closed later.** The refresh now runs once after each return to one link, for links and for all untraceable callers. It follows a wait
+for the inode's lock: a `stat` can see the new count before the unlinking thread has decremented the kernel's copy, and a refresh
+at that time would be undone. `--untraceable` passes. A link whose LOOKUP precedes another thread's unlink is not covered.

@@ -28,3 +28,10 @@ access for it. An exclusive lock in its place passed the case, but a second `LOC
 three has an open case.
 
 **Cost.** None measured.
+
+**`LOCK_SH` was fixed later,** in the server: it grants a read lock through a write-only open, which could take a write lock anyway.
+The mount still tries a second open first, so other servers behave as before. The library asks for no shared range then, because
+a range includes the right to cache its data.
+
+**A removed directory's mode is a limit.** The server would have to keep the directory for every mount that may use it. NFS has no open of a
+directory, FUSE does not report `chdir`, and a stopped mount misses the recall of its lease after 0.5 s.
