@@ -13,6 +13,7 @@
 #include "client/session/silence_monitor.h"
 #include "client/session/slot_table.h"
 #include "client/session/timer_queue.h"
+#include "wire/epoch_types.h"
 #include "wire/extensions.h"
 #include "wire/volume_types.h"
 
@@ -231,6 +232,7 @@ class Session {
   uint64_t verifier_;
   nfs::ClientId client_id_ = 0;
   std::string server_scope_;
+  std::optional<nfs::ServerEpoch> server_epoch_;
   bool is_other_store_reported_ = false;
   bool is_server_rangefs_ = false;
   ChangeNotices change_notices_;

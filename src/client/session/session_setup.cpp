@@ -36,12 +36,14 @@ class Session::Negotiation : public Request {
         ~(session_.context_.options.may_revoke_processes ? 0 : nfs::kFeatureProcessRevocation) &
         ~(options.wants_change_reports ? 0 : nfs::kFeatureChangeReports)});
     builder.add_operations(nfs::SetDeadlineArgs{});  // For its result, the server's time.
-    if (options.process_secret == 0) return true;
-    builder.add_operations(
-        nfs::RegisterProcessArgs{options.process_secret, options.serves_other_processes});
-    // Not after a restart, when all other clients are disconnected too.
-    lists_disconnected_ = options.prove_death && !session_.was_ever_ready_;
-    if (lists_disconnected_) builder.add_operations(nfs::ListDisconnectedArgs{});
+    if (options.process_secret != 0) {
+      builder.add_operations(
+          nfs::RegisterProcessArgs{options.process_secret, options.serves_other_processes});
+      // Not after a restart, when all other clients are disconnected too.
+      lists_disconnected_ = options.prove_death && !session_.was_ever_ready_;
+      if (lists_disconnected_) builder.add_operations(nfs::ListDisconnectedArgs{});
+    }
+    builder.add_operations(nfs::CheckEpochArgs{session_.server_epoch_});
     return true;
   }
   void handle_reply(Reply& reply) override {
@@ -59,7 +61,12 @@ class Session::Negotiation : public Request {
     if (int64_t server_time_ns = 0; reply.take_result(server_time_ns)) {
       session_.server_clock_.add_sample(server_time_ns, session_.context_.now);
     }
-    if (lists_disconnected_ && reply.skip_results(1)) session_.release_dead_clients(reply);
+    if (session_.context_.options.process_secret != 0) reply.skip_results(1);
+    if (lists_disconnected_) session_.release_dead_clients(reply);
+    if (nfs::CheckEpochResult result; reply.take_result(result)) {
+      if (result.is_rolled_back) session_.listener_.handle_revocation();
+      session_.server_epoch_ = result.current;
+    }
     session_.start_recovery();
   }
   void handle_failure(const Error& /*error*/) override { session_.start_recovery(); }
