@@ -220,6 +220,32 @@ TEST_F(MappingTest, EndOfAParentsLockWritesBackTheMappingOfItsChild) {
   }
 }
 
+// The kernel sends no FLUSH when munmap ends the last use of a description.
+TEST_F(MappingTest, LockThatEndsWithAMappingWritesBackOthers) {
+  const AgentFile guard = open_file(first_->get_path("index"));
+  ASSERT_EQ(guard.agent.make_call(SYS_flock, {guard.descriptor, LOCK_EX}), 0);
+  const int64_t address =
+      guard.agent.make_call(SYS_mmap, {0, 1, PROT_READ, MAP_PRIVATE, guard.descriptor, 0});
+  ASSERT_EQ(guard.agent.close_file(guard.descriptor), 0);
+  map_and_store(open_file(first_->get_path()), 0, "AAAA");
+  ASSERT_EQ(guard.agent.make_call(SYS_munmap, {address, 1}), 0);
+  ASSERT_EQ(open_file(second_->get_path("index")).wait_for_lock(0), 0);
+  EXPECT_EQ(read_text_file(second_->get_path()), "AAAA........");
+}
+
+TEST_F(MappingTest, CloseReleasesAFlockAtOnceBesideAMapping) {
+  map_and_store(open_file(first_->get_path()), 0, "AAAA");
+  const AgentFile next = open_file(first_->get_path("index"));
+  Agent& agent = next.agent;
+  for (int round = 0; round < 50; ++round) {
+    const int descriptor = agent.open_file(first_->get_path("index"));
+    ASSERT_EQ(agent.make_call(SYS_flock, {descriptor, LOCK_EX | LOCK_NB}), 0);
+    ASSERT_EQ(agent.close_file(descriptor), 0);
+    ASSERT_EQ(next.try_lock(0), 0);
+    ASSERT_EQ(next.unlock_record(0), 0);
+  }
+}
+
 TEST_F(MappingTest, StoredZerosPastAFormerEndAreWritten) {
   const std::string zeros(4, '\0');
   Mapping mapping(first_->get_path(), kRecordSize);

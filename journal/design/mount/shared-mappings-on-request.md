@@ -16,6 +16,10 @@ With the option, the end of an exclusive lock waited 5 s for the write-back of o
 Now an unlock or a downgrade fails with `ETIMEDOUT` and keeps its lock. A `close` cannot keep its locks, so it waits. The timeout
 used to belong to the batch, so a caller that joined an expired batch did not wait at all. Each caller now has its own.
 
+A review of that change found one more way to end a lock without a write-back: `munmap` of the last use of a description with a
+`flock` or an OFD lock sends no FLUSH. So such a RELEASE now writes back first. It is asynchronous, and the program's `close` has already
+returned, so new lock requests for that file wait for it (`MappingTest.LockThatEndsWithAMappingWritesBackOthers`).
+
 ## The WAL index
 
 The kernel maps a file shared without the flag if it was opened without `direct_io`. The mount does that for a read-write open of

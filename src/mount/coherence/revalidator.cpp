@@ -134,11 +134,7 @@ std::vector<uint64_t> Revalidator::list_exclusive_lock_handles() {
   for (const auto& [group_index, group] : groups_) {
     for (const OpenHandle* handle : group.handles) {
       const Inode& inode = *group.files.at(handle->file.get_node().handle.bytes).inode;
-      const auto has_lock = [&](uint64_t owner_id) {
-        return inode.exclusive_locks.has_lock(owner_id);
-      };
-      if (has_lock(handle->flock_owner_id) ||
-          std::ranges::any_of(inode.lock_owners.list_owners(*handle), has_lock)) {
+      if (has_exclusive_lock(inode, *handle)) {
         file_handles.push_back(reinterpret_cast<uint64_t>(handle));
       }
     }

@@ -96,8 +96,30 @@ void FileSystem::sync_file(fuse_req_t request, fuse_ino_t node_id, int /*is_data
 }
 
 void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
-  const auto handle = files_.remove_handle(info);
   Inode& inode = inodes_.get_inode(node_id);
+  const OpenHandle& handle = files_.get_handle(info);
+  if (!allows_shared_mappings_ || !has_exclusive_lock(inode, handle) ||
+      inodes_.list_mapped_inodes().empty()) {
+    return finish_release(request, inode, info);
+  }
+  // No FLUSH precedes this request if a mapping was the description's last use. After a failure,
+  // `finish_release` discards the stores, and their processes are told.
+  inode.pending_releases.begin_release();
+  const WriteBackCall call{.thread = {getpid(), getpid()},
+                           .mappable_time = TimePoint::max(),
+                           .has_exclusive_lock = true,
+                           .has_mappings = false};
+  write_back_pages(call, inode,
+                   [=, this, file = inode.shared_from_this(), info = *info](int /*error_number*/) {
+                     client_.call_after({}, [=, this] {
+                       finish_release(request, *file, &info);
+                       file->pending_releases.end_release();
+                     });
+                   });
+}
+
+void FileSystem::finish_release(fuse_req_t request, Inode& inode, const fuse_file_info* info) {
+  const auto handle = files_.remove_handle(info);
   revalidator_.remove_handle(*handle, inode);
   inode.writable_files.remove_file(handle->file);
   inode.read_write_files.remove_file(handle->file);

@@ -197,6 +197,7 @@ class FileSystem {
   void sync_file(fuse_req_t request, fuse_ino_t node_id, int is_data_only, fuse_file_info* info);
   void release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
 
+  void finish_release(fuse_req_t request, Inode& inode, const fuse_file_info* info);
   /// Replies to an FSYNC or FLUSH. Their calls use no inode or handle, and can complete after the
   /// exit of a caller that is killed while the server is unreachable.
   std::shared_ptr<CompletionGroup> make_commit_reply(fuse_req_t request, const client::File& file);

@@ -100,10 +100,12 @@ FileSystem::PendingLock FileSystem::add_pending_lock(fuse_req_t request, Inode& 
 void FileSystem::acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& handle,
                               const client::File& file, const client::LockRequest& lock,
                               const PendingLock& pending) {
-  std::make_shared<LockAcquisition>(
+  const auto acquisition = std::make_shared<LockAcquisition>(
       LockAcquisition::Services{client_, interrupts_, revalidator_, fence_},
-      LockAcquisition::Call{request, inode, handle, file, lock, pending})
-      ->start_attempt();
+      LockAcquisition::Call{request, inode, handle, file, lock, pending});
+  if (inode == nullptr || !inode->pending_releases.has_release())
+    return acquisition->start_attempt();
+  inode->pending_releases.call_after_releases([acquisition] { acquisition->start_attempt(); });
 }
 
 void FileSystem::call_when_written_back(fuse_req_t request, WriteBackCall call, Inode& inode,
@@ -245,7 +247,7 @@ void FileSystem::flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_in
     if (access != client::Access::kRead) file.commit_async(record_result);
     file.unlock_all_async(owner, record_result);
   };
-  WriteBackCall call = make_write_back_call(request, inode, handle, handle.flock_owner_id);
+  WriteBackCall call = make_write_back_call(request, inode, handle);
   const bool ends_exclusive_lock = inode.exclusive_locks.remove_owner(owner.id);
   const auto finish = [=, this](int error_number) {
     if (error_number == 0 || !ends_exclusive_lock) return unlock(error_number);
@@ -254,11 +256,7 @@ void FileSystem::flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_in
   if (!may_release_locks || inodes_.list_mapped_inodes().empty())
     return resend_own_changes(call, inode, finish);
   // The locks of the description end if this is its last descriptor.
-  call.has_exclusive_lock =
-      call.has_exclusive_lock || ends_exclusive_lock ||
-      std::ranges::any_of(inode.lock_owners.list_owners(handle), [&](uint64_t owner_id) {
-        return inode.exclusive_locks.has_lock(owner_id);
-      });
+  call.has_exclusive_lock = ends_exclusive_lock || has_exclusive_lock(inode, handle);
   call.has_mappings = has_mapped_program(call.thread.thread_id);
   // The kernel has written back this file, and at exit and execve all of the process's others too.
   call.has_mappings || call.has_exclusive_lock ? write_back_pages(call, inode, finish)

@@ -266,6 +266,12 @@ ino_t InodeTable::make_inode_number(const client::Attributes& attributes) {
   return attributes.file_id ^ volume_index << kVolumeIndexShift;
 }
 
+bool has_exclusive_lock(const Inode& inode, const OpenHandle& handle) {
+  return std::ranges::any_of(inode.lock_owners.list_owners(handle), [&](uint64_t owner_id) {
+    return inode.exclusive_locks.has_lock(owner_id);
+  });
+}
+
 struct stat make_stat(Inode& inode, const client::Attributes& attributes) {
   inode.kernel_size.record_report(attributes.size);
   inode.kernel_permissions.record_report(attributes);

@@ -16,6 +16,7 @@
 #include "mount/inodes/wal_index_memory.h"
 #include "mount/locks/exclusive_lock_table.h"
 #include "mount/locks/lock_owner_table.h"
+#include "mount/locks/pending_release_counter.h"
 #include "rangefs/client.h"
 
 namespace rangefs::mount {
@@ -62,6 +63,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   ExclusiveLockTable exclusive_locks;
   SplitAppend split_append;
   LockOwnerTable lock_owners;
+  PendingReleaseCounter pending_releases;
   std::atomic<size_t> open_count = 0;
   OpenFileList writable_files;
   /// The opens whose stores into a mapping go to the server. Empty without `shared_mappings`.
@@ -172,6 +174,8 @@ class InodeTable {
   Inode* root_ = nullptr;
 };
 
+/// Whether an owner that has locked through `handle` has an exclusive lock on `inode`.
+[[nodiscard]] bool has_exclusive_lock(const Inode& inode, const OpenHandle& handle);
 /// Converts `attributes` for a reply, and records the size that it reports.
 [[nodiscard]] struct stat make_stat(Inode& inode, const client::Attributes& attributes);
 /// The same, but an open file keeps the kernel's size: that of a late reply would discard stores.
