@@ -166,11 +166,13 @@ void MountSupervisor::start_mount_process(int lock_file) {
   std::error_code error;
   const fs::path log_file = options_.data_directory / kLogFileName;
   log_offset_ = fs::exists(log_file, error) ? fs::file_size(log_file, error) : 0;
-  const auto pid = spawn_process(
-      "/proc/self/exe",
-      {"rangefs", "mount", options_.server_address, mountpoint,
-       "--options=all_groups,mount_key=" + (options_.data_directory / kKeyFileName).native()},
-      log_file, lock_file);
+  const auto pid =
+      spawn_process("/proc/self/exe",
+                    {"rangefs", "mount", options_.server_address, mountpoint,
+                     fmt::format("--options=all_groups,{}mount_key={}",
+                                 options_.allows_shared_mappings ? "shared_mappings," : "",
+                                 (options_.data_directory / kKeyFileName).native())},
+                    log_file, lock_file);
   if (!pid) {
     spdlog::error("{}", pid.error().message);
     return;

@@ -16,6 +16,7 @@ struct MountSupervisorOptions {
   std::filesystem::path mountpoint;
   std::string server_address;  ///< The argument of `rangefs mount`.
   std::string mount_secret;    ///< See MountKey. Empty for a single server.
+  bool allows_shared_mappings = false;
 };
 
 /// Keeps one `rangefs mount` process running. That process has its own session and outlives the

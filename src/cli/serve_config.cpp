@@ -184,6 +184,7 @@ class ConfigLoader {
       config.store_id_file = fs::absolute(settings_.store_id_file);
     }
     if (!settings_.mount.empty()) config.mountpoint = fs::absolute(settings_.mount);
+    config.mount_allows_shared_mappings = settings_.mount_shared_mappings;
     if (!settings_.monitor.empty()) {
       config.monitor = unwrap("monitor", parse_endpoint(settings_.monitor));
       if (config.monitor->is_unix() ||

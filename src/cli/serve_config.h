@@ -28,6 +28,7 @@ struct ServeConfig {
   NfsServerOptions nfs;
   StoreOptions store;
   std::filesystem::path mountpoint;  ///< Empty if no mount is supervised.
+  bool mount_allows_shared_mappings = false;
   std::optional<Endpoint> monitor;
   std::filesystem::path group_config;  ///< Empty for a single server.
   std::string node_name;

@@ -34,6 +34,7 @@ struct ServeSettings {
   bool range_delegations = true;
   bool delegate_to_all_clients = false;
   std::filesystem::path mount;
+  bool mount_shared_mappings = false;  ///< See `MountOptions::allows_shared_mappings`.
   std::string monitor;
   std::string log_level = "info";
   std::filesystem::path tls_certificate;
@@ -83,6 +84,8 @@ struct ServeSettings {
                "Also delegate to Linux and other NFS clients (unsafe)"},
           delegate_to_all_clients);
     visit(Info{"mount", "DIR", "Keep the export mounted here for programs on this host"}, mount);
+    visit(Info{"mount_shared_mappings", "", "Give that mount the option shared_mappings"},
+          mount_shared_mappings);
     visit(Info{"monitor", "HOST:PORT", "Serve metrics, health and the live page"}, monitor);
     visit(Info{"log_level", "LEVEL", "debug, info, warning or error"}, log_level);
     visit(Info{"tls_certificate", "FILE", "Offer RPC-with-TLS with this PEM certificate"},

@@ -191,7 +191,8 @@ tl::expected<void, std::string> ServerDaemon::start_mount(
              {.data_directory = config_.data_directory,
               .mountpoint = config_.mountpoint,
               .server_address = fmt::to_string(fmt::join(addresses, ",")),
-              .mount_secret = node_ ? derive_mount_secret(node_->get_config().secret) : ""})
+              .mount_secret = node_ ? derive_mount_secret(node_->get_config().secret) : "",
+              .allows_shared_mappings = config_.mount_allows_shared_mappings})
       .map([this](auto supervisor) { mount_ = std::move(supervisor); });
 }
 

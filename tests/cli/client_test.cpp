@@ -104,7 +104,7 @@ class ServeMountTest : public testing::Test {
   void SetUp() override {
     if (!UniqueFd(open("/dev/fuse", O_RDWR | O_CLOEXEC))) GTEST_SKIP() << "FUSE is unavailable";
     std::filesystem::create_directory(mountpoint_);
-    server_.emplace(ServerProcessOptions{.extra_arguments = {"--mount", mountpoint_}});
+    server_.emplace(ServerProcessOptions{.extra_arguments = arguments_});
     ASSERT_TRUE(wait_until([&] { return is_mounted() && get_mount_pid() != kNoPid; }))
         << server_->get_process().get_output();
   }
@@ -128,8 +128,26 @@ class ServeMountTest : public testing::Test {
 
   TemporaryDirectory directory_;
   std::string mountpoint_ = directory_.get_path("mount");
+  std::vector<std::string> arguments_{"--mount", mountpoint_};
   std::optional<ServerProcess> server_;
 };
+
+class ServeMountMappingTest : public ServeMountTest, public testing::WithParamInterface<bool> {
+ protected:
+  ServeMountMappingTest() {
+    if (GetParam()) arguments_.emplace_back("--mount-shared-mappings");
+  }
+};
+
+TEST_P(ServeMountMappingTest, PassesSharedMappingsOnlyOnRequest) {
+  EXPECT_EQ(
+      read_text_file(fmt::format("/proc/{}/cmdline", get_mount_pid())).find("shared_mappings") !=
+          std::string::npos,
+      GetParam());
+  EXPECT_TRUE(open_ledger());
+}
+
+INSTANTIATE_TEST_SUITE_P(Settings, ServeMountMappingTest, testing::Bool());
 
 TEST_F(ServeMountTest, KeepsTheMountAndItsLocksAcrossSigkillAndSigterm) {
   const pid_t mount_pid = get_mount_pid();
