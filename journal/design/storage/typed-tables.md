@@ -29,7 +29,7 @@ files takes several mutations, because one must fit a frame.
 
 - The table number was an 8-bit enum that was decoded from a 32-bit word, so table 259 would have been read as table 3.
 - A salvage, and a snapshot installation that first replays the old log, treated every error of the log as damage. They
-  would have cut off or replaced a later release's log. The unit tests of the refusal found both.
+  would have cut off or replaced a later release's log. Both showed while the tests of the refusal were written.
 - A first version wrote `log.mark.copy` during the replay, before the version was raised. The case that checks that a refused upgrade
   leaves the directory unchanged found it.
 

@@ -1,7 +1,7 @@
 # Fixtures instead of builds of old releases
 
 CI built three old releases so that about 20 cases could create old stores. `tests/upgrade/create_fixtures.py` now runs each
-release once, and the archives are committed: about 350 KiB with xz, although they include 350 MiB of constant file data.
+release once, and the archives are committed: 293 KiB with xz, although they include 350 MiB of constant file data.
 
 - A case that restarted the old release to show that a directory was still usable now compares the directory's files.
 - The clients of a fixture are gone, so a raw client takes their stored owner and verifier.
