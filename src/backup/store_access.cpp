@@ -24,7 +24,7 @@ constexpr std::array<std::pair<FileType, mode_t>, 7> kFileTypes = {{
 IoResult<OfflineStore> open_offline_store(const std::filesystem::path& data_directory,
                                           bool ignores_log_corruption) {
   const bool is_read_only = (access(data_directory.c_str(), W_OK) != 0 && errno == EROFS) ||
-                            has_version2_metadata(data_directory);
+                            has_earlier_format(data_directory);
   const auto disk =
       open_data_directory(data_directory, {.may_create = false, .is_read_only = is_read_only});
   RANGEFS_RETURN_IF_ERROR(disk);

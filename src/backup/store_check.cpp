@@ -119,7 +119,7 @@ IoResult<> check_store(const std::filesystem::path& data_directory, bool reads_d
   RANGEFS_RETURN_IF_ERROR(checker.check_data(reads_data));
   if (offline->is_read_only && report.get_problem_count() > 0) {
     report.print_note(fmt::format(
-        "{} is read-only or of version 0.2.0, so no finding is recorded and no block is freed",
+        "{} is read-only or of an earlier format, so no finding is recorded and no block is freed",
         data_directory.native()));
   }
   return {};

@@ -126,7 +126,7 @@ struct DirectoryOptions {
 IoResult<std::shared_ptr<Disk>> open_data_directory(const std::filesystem::path& path,
                                                     const DirectoryOptions& options = {});
 
-/// Whether a checkpoint would convert the directory from the format of version 0.2.0.
-bool has_version2_metadata(const std::filesystem::path& data_directory);
+/// Whether a checkpoint would raise the directory's format version.
+bool has_earlier_format(const std::filesystem::path& data_directory);
 
 }  // namespace rangefs

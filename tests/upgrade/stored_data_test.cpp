@@ -99,6 +99,16 @@ TEST_P(ReleaseTest, ItsStoreAndSnapshotOpenBeforeAndAfterTheUpgrade) {
   }
 }
 
+TEST_P(ReleaseTest, ACheckThatFindsDamageLeavesItsFormat) {
+  extract_fixture(GetParam(), "files");
+  const uint32_t version = CheckpointFile::read_version(data_ / "metadata");
+  for (const auto& entry : fs::directory_iterator{data_ / (version == 0 ? "data" : "blocks")}) {
+    fs::resize_file(entry, 1);
+  }
+  EXPECT_THAT(run_rangefs(1, {"check", "--data-dir", data_}), HasSubstr("damaged data"));
+  EXPECT_EQ(CheckpointFile::read_version(data_ / "metadata"), version);
+}
+
 TEST_P(ReleaseTest, ItsBackupsRestore) {
   extract_fixture(GetParam(), "files");
   expect_restored_files({"backup-1"}, "expected-1");

@@ -30,6 +30,8 @@ files takes several mutations, because one must fit a frame.
 - The table number was an 8-bit enum that was decoded from a 32-bit word, so table 259 would have been read as table 3.
 - A salvage, and a snapshot installation that first replays the old log, treated every error of the log as damage. They
   would have cut off or replaced a later release's log. Both showed while the tests of the refusal were written.
+- `check` writes a checkpoint when it finds damage, which now raised the version of a directory of 0.3.0 or 0.4.0. The offline
+  commands therefore open every earlier format read-only.
 - A first version wrote `log.mark.copy` during the replay, before the version was raised. The case that checks that a refused upgrade
   leaves the directory unchanged found it.
 
@@ -37,4 +39,9 @@ files takes several mutations, because one must fit a frame.
 
 A client's file entry was an empty row with the access in its key. It now has a value of 4 bytes, and widening the
 access takes one mutation instead of two. Each put is decoded once to validate it, and a standby parses each batch once more
-before it appends it. The effect on the handoff was not measured.
+before it appends it.
+
+One thread put 200,000 random entries of 3,000 clients into a store on tmpfs, on a host with a load of 60. In four alternating
+runs a put took 287, 537, 448 and 450 ns with 0.4.0, and 698, 744, 690 and 642 ns now. The likely cause is that an entry takes 40 bytes of the
+B-tree instead of 8. A hash table for the entries was no faster within the noise (764 to 1,241 ns, against 747 to 1,153 in the same
+six runs), and would rehash under the log's mutex, so the B-tree stays. The effect on the handoff was not measured.

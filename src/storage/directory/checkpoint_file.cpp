@@ -9,8 +9,6 @@ namespace rangefs {
 namespace {
 
 constexpr uint32_t kMagic = 0x52464d44;  // "RFMD"
-/// A new table needs no new version: see schema/tables.h.
-constexpr uint32_t kVersion = 5;
 /// Its records lack only their last section, so newer ones can follow them in one file.
 constexpr uint32_t kMinVersion = 2;
 constexpr size_t kRecordHeaderSize = 16;
@@ -20,7 +18,7 @@ constexpr off_t kDiscardSize = 1 << 20;
 
 struct FileHeader {
   uint32_t magic = kMagic;
-  uint32_t version = kVersion;
+  uint32_t version = CheckpointFile::kVersion;
   uint64_t min_file_size = 0;
 };
 

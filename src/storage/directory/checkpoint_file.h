@@ -14,6 +14,9 @@ namespace rangefs {
 /// its checksum is seeded with that of the previous one.
 class CheckpointFile {
  public:
+  /// A new table needs no new version: see schema/tables.h.
+  static constexpr uint32_t kVersion = 5;
+
   explicit CheckpointFile(std::filesystem::path path, bool is_read_only = false)
       : path_(std::move(path)), is_read_only_(is_read_only) {}
 

@@ -313,8 +313,8 @@ IoResult<std::shared_ptr<Disk>> open_data_directory(const fs::path& path,
   return options.is_read_only ? make_overlay_disk(disk) : disk;
 }
 
-bool has_version2_metadata(const fs::path& data_directory) {
-  return CheckpointFile::read_version(data_directory / kMetadataName) == 2;
+bool has_earlier_format(const fs::path& data_directory) {
+  return CheckpointFile::read_version(data_directory / kMetadataName) < CheckpointFile::kVersion;
 }
 
 }  // namespace rangefs
