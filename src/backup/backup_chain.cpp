@@ -16,14 +16,25 @@ bool is_older(const BackupFile& first, const BackupFile& second) {
   return get_age(first) < get_age(second);
 }
 
-/// After the rollback of a data directory, positions do not tell which backup is the newest.
+/// Whether the epoch IDs that have been read show that `newest` does not continue `file`.
+bool has_other_history(const BackupFile& file, const BackupFile& newest) {
+  if (file.get_epoch_ids().empty()) return false;
+  const EpochId& id = file.get_epoch_ids().back();
+  const std::vector<EpochId>& ancestor_ids = newest.get_epoch_ids();
+  const bool is_forgotten = !ancestor_ids.empty() && id.epoch < ancestor_ids.front().epoch;
+  return !is_forgotten && std::ranges::count(ancestor_ids, id) == 0;
+}
+
+/// After the rollback of a data directory, positions do not tell which backup is the newest. The
+/// times only add refusals: for backups without epoch IDs, and for a rollback within one epoch.
 IoResult<> check_is_newest(const BackupFile& newest, const std::vector<BackupFile>& unused_files) {
   for (const BackupFile& file : unused_files) {
-    if (file.get_create_time() <= newest.get_create_time()) continue;
+    const bool is_later = file.get_create_time() > newest.get_create_time();
+    if (!is_later && !has_other_history(file, newest)) continue;
     return make_io_error(IoErrorKind::kInvalid,
-                         "{} was taken after {} but does not continue it; name only one of them, "
-                         "with its bases",
-                         file.get_name(), newest.get_name());
+                         "{} {} {} but does not continue it; name only one of them, with its bases",
+                         file.get_name(), is_later ? "was taken after" : "may be newer than",
+                         newest.get_name());
   }
   return {};
 }
@@ -40,8 +51,13 @@ IoResult<BackupChain> BackupChain::open(const std::vector<std::filesystem::path>
   }
   auto chain = select_files(files);
   RANGEFS_RETURN_IF_ERROR(chain);
-  // A newer backup could follow one that is not needed.
-  for (BackupFile& file : files) RANGEFS_RETURN_IF_ERROR(file.skip_contents());
+  for (BackupFile& file : files) {
+    // Reads the epoch IDs. Damage to a backup that is not needed prevents no restore.
+    static_cast<void>(file.visit_rows([](const auto&...) { return IoResult<>{}; }));
+    // A newer backup could follow this one.
+    RANGEFS_RETURN_IF_ERROR(file.skip_contents());
+  }
+  chain->unused_files_ = std::move(files);
   return chain;
 }
 
@@ -95,10 +111,12 @@ void BackupChain::report_damage(TransferReport& report) const {
 }
 
 IoResult<> BackupChain::visit_rows(StoreView::RowVisitor visitor) {
-  return files_.front().visit_rows([&](const MetadataKey& key, std::string_view value) {
-    if (const auto file = decode_file_row(key, value)) size_limits_[key.id] = file->size;
-    return visitor(key, value);
-  });
+  RANGEFS_RETURN_IF_ERROR(
+      files_.front().visit_rows([&](const MetadataKey& key, std::string_view value) {
+        if (const auto file = decode_file_row(key, value)) size_limits_[key.id] = file->size;
+        return visitor(key, value);
+      }));
+  return check_is_newest(files_.front(), unused_files_);
 }
 
 IoResult<> BackupChain::limit_sizes(BackupFile& base) {

@@ -24,6 +24,7 @@ class BackupChain {
   [[nodiscard]] std::vector<std::string> list_names() const;
 
   /// Call each once, in this order. A null `file_ids` selects all files. Holes are not visited.
+  /// `visit_rows` fails if a backup that is not needed belongs to another history.
   IoResult<> visit_rows(StoreView::RowVisitor visitor);
   IoResult<> visit_data(const FileIdSet* file_ids, BackupFile::RangeVisitor visitor);
   /// Names each backup in which `visit_data` has met a damaged frame.
@@ -33,6 +34,7 @@ class BackupChain {
   IoResult<> limit_sizes(BackupFile& base);
 
   std::vector<BackupFile> files_;
+  std::vector<BackupFile> unused_files_;
   /// By file, its least size in the backups read so far. Older data beyond that was truncated.
   absl::flat_hash_map<FileId, uint64_t> size_limits_;
 };

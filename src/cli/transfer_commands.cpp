@@ -134,7 +134,7 @@ void add_transfer_commands(CLI::App& app) {
       ->check(check_not_empty)
       ->capture_default_str();
   command->add_flag("--overwrite", arguments->overwrites_files,
-                    "Replace files whose size or modification time differs");
+                    "Replace files whose size, modification time, mode or owner differs");
 
   command = add_command(app, arguments, "export", "Write a stopped server's files as a plain tree",
                         "exported", run_export);

@@ -111,7 +111,10 @@ TEST_F(IncrementalBackupTest, ABaseFromAnotherHistoryGivesAFullBackup) {
   ASSERT_TRUE(open_store()->update_metadata(file_id, {.size = 100}));
   EXPECT_THAT(back_up("tuesday", "monday"), HasSubstr("this is a full backup"));
   const std::string expected = describe_store(*open_store());
-  EXPECT_EQ(restore_and_describe({"sunday", "monday", "tuesday"}), expected);
+  EXPECT_THAT(
+      run_rangefs(1, {"restore", "--data-dir", output_, get_path("monday"), get_path("tuesday")}),
+      HasSubstr("monday may be newer than"));
+  EXPECT_EQ(restore_and_describe({"sunday", "tuesday"}), expected);
 
   fs::remove_all(data_);
   open_store();
@@ -153,6 +156,24 @@ TEST_F(IncrementalBackupTest, RefusesToChooseBetweenTheHistoriesBeforeAndAfterAR
   EXPECT_THAT(
       run_rangefs(1, {"restore", "--data-dir", output_, get_path("monday"), get_path("tuesday")}),
       HasSubstr("does not continue it"));
+}
+
+TEST_F(IncrementalBackupTest, RefusesTwoHistoriesAlsoIfTheClockWasRolledBack) {
+  open_store();
+  fs::copy(data_, get_path("copy"), fs::copy_options::recursive);
+  for (const char* name : {"a", "b", "c"}) create_file(*open_store(), name);
+  back_up("monday");
+  fs::remove_all(data_);
+  fs::rename(get_path("copy"), data_);
+  unwrap(LogStore::open(data_, {.wall_clock = [] { return Timestamp{1}; }}))
+      ->create_named_snapshot("close")
+      .value();
+  run_rangefs(0, {"backup", get_path("tuesday"), "--snapshot", "close", "--data-dir", data_});
+  EXPECT_THAT(
+      run_rangefs(1, {"restore", "--data-dir", output_, get_path("monday"), get_path("tuesday")}),
+      HasSubstr("tuesday may be newer than"));
+  EXPECT_THAT(run_rangefs(1, {"check", "--backup", get_path("monday"), get_path("tuesday")}),
+              HasSubstr("tuesday may be newer than"));
 }
 
 TEST_F(IncrementalBackupTest, NeverReplacesABackupThatItsChainNeeds) {
