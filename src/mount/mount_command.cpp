@@ -65,13 +65,14 @@ void detach_daemon(const UniqueFd& parent_pipe, const std::vector<int>& inherite
 }
 
 void run_mount_command(const MountArguments& arguments) {
+  UniqueFd parent_pipe;  // Its close ends the parent, which must outlast an error message.
   const auto result =
       mount::parse_mount_options(arguments.source, arguments.mountpoint, arguments.options)
           .and_then([&](const mount::MountOptions& options) {
             client::set_mount_key_path(options.mount_key_path);
             if (!arguments.is_daemon) return mount::run_mount(options, [] {});
             const std::vector<int> inherited_descriptors = list_own_descriptors();
-            const UniqueFd parent_pipe = fork_daemon();
+            parent_pipe = fork_daemon();
             spdlog::set_default_logger(
                 spdlog::syslog_logger_mt("mount", "rangefs", LOG_PID, LOG_DAEMON));
             return mount::run_mount(options,

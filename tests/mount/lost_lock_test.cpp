@@ -48,6 +48,8 @@ class MountLostLockTest : public MountFixture {
                     agent.make_call(SYS_unlinkat, {AT_FDCWD, path, 0})}),
                 testing::Each(-EIO));
     EXPECT_EQ(agent.read_text(open_file(agent, path, O_RDONLY).descriptor), "kept");
+    struct statx status {};
+    EXPECT_EQ(statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status), 0);
   }
   void expect_unfenced(Agent& agent) {
     EXPECT_EQ(agent.write_text(agent.open_file(mount_->get_path()), 0, "kept"), 4);

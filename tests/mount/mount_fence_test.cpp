@@ -14,6 +14,7 @@ namespace {
 
 constexpr uint64_t kFileHandle = 10;
 constexpr uint64_t kOwnerId = 20;
+constexpr uint32_t kStatxOpcode = 52;
 
 /// A request with zeroed arguments.
 struct RawRequest {
@@ -41,12 +42,12 @@ class MountFenceTest : public testing::Test {
 
 TEST_F(MountFenceTest, RefusesEveryOpcodeThatIsNotKnownToBeReadOnly) {
   const std::set<uint32_t> expected_opcodes{
-      FUSE_LOOKUP,   FUSE_FORGET,    FUSE_GETATTR,      FUSE_READLINK,    FUSE_OPEN,
-      FUSE_READ,     FUSE_STATFS,    FUSE_RELEASE,      FUSE_FSYNC,       FUSE_GETXATTR,
-      FUSE_FLUSH,    FUSE_LISTXATTR, FUSE_INIT,         FUSE_OPENDIR,     FUSE_READDIR,
-      FUSE_FSYNCDIR, FUSE_GETLK,     FUSE_RELEASEDIR,   FUSE_SETLK,       FUSE_SETLKW,
-      FUSE_ACCESS,   FUSE_INTERRUPT, FUSE_DESTROY,      FUSE_POLL,        FUSE_READDIRPLUS,
-      FUSE_LSEEK,    FUSE_SYNCFS,    FUSE_NOTIFY_REPLY, FUSE_BATCH_FORGET};
+      FUSE_LOOKUP,   FUSE_FORGET,    FUSE_GETATTR,      FUSE_READLINK,     FUSE_OPEN,
+      FUSE_READ,     FUSE_STATFS,    FUSE_RELEASE,      FUSE_FSYNC,        FUSE_GETXATTR,
+      FUSE_FLUSH,    FUSE_LISTXATTR, FUSE_INIT,         FUSE_OPENDIR,      FUSE_READDIR,
+      FUSE_FSYNCDIR, FUSE_GETLK,     FUSE_RELEASEDIR,   FUSE_SETLK,        FUSE_SETLKW,
+      FUSE_ACCESS,   FUSE_INTERRUPT, FUSE_DESTROY,      FUSE_POLL,         FUSE_READDIRPLUS,
+      FUSE_LSEEK,    FUSE_SYNCFS,    FUSE_NOTIFY_REPLY, FUSE_BATCH_FORGET, kStatxOpcode};
   fence_.add_lost_lock(kFileHandle, kOwnerId);
   for (uint32_t opcode = 0; opcode < 256; ++opcode) {
     EXPECT_EQ(admit_request(classify_request(RawRequest{opcode}.header)),

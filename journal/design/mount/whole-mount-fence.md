@@ -10,6 +10,9 @@ could show, so no such rule can be complete. The filter also ended in `default: 
 same set. `/proc` is left with two jobs: it names processes in reports, and it spares a pending lookup whose system call is
 read-only (14.10). If it is unreadable, that lookup fails.
 
+The first list came from the build's `linux/fuse.h`, which lacks FUSE_STATX. The kernel sends that until it has had one ENOSYS, so
+`stat`, which asks for the birth time, failed on a fenced mount. That is the safe direction, and a test on a real mount now covers it.
+
 **Finding a predecessor.** The kernel destroys a file system at its last reference, in any namespace. The successor needs a name for that.
 
 | Option | Result |

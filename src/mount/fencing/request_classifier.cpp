@@ -5,6 +5,9 @@
 namespace rangefs::mount {
 namespace {
 
+/// FUSE_STATX of Linux 6.6.
+constexpr uint32_t kStatxOpcode = 52;
+
 uint64_t get_file_handle(const fuse_in_header& header) {
   switch (header.opcode) {
     case FUSE_SETATTR: {
@@ -44,6 +47,7 @@ RequestKind get_kind(const fuse_in_header& header) {
       return RequestKind::kRelease;
     case FUSE_LOOKUP:
     case FUSE_GETATTR:
+    case kStatxOpcode:
     case FUSE_READLINK:
       return RequestKind::kPathLookup;
     case FUSE_READ:

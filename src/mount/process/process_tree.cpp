@@ -38,7 +38,6 @@ std::optional<ProcessNode> read_process_node(pid_t thread_id) {
       !absl::SimpleAtoi(status.get_field("PPid"), &node.parent_id)) {
     return std::nullopt;
   }
-  node.session_id = static_cast<pid_t>(std::strtol(status.get_field("NSsid").c_str(), nullptr, 10));
   node.max_start_time = read_start_time(node.process_id);
   node.min_start_time =
       node.max_start_time - Duration{std::chrono::seconds{1}} / sysconf(_SC_CLK_TCK);

@@ -15,7 +15,6 @@ namespace rangefs::mount {
 struct ProcessNode {
   pid_t process_id = 0;
   pid_t parent_id = 0;
-  pid_t session_id = 0;
   /// Bounds on the time of its creation, which /proc rounds.
   TimePoint min_start_time;
   TimePoint max_start_time;
