@@ -88,6 +88,7 @@ def check_mountpoints(deployment, helper):
         write_file(name, b"local")
     os.symlink("target", "link")
     running.process.send_signal(signal.SIGSTOP)
+    os.waitpid(running.process.pid, os.WUNTRACED)
     stopped_status = helper.run_mount(running.path)
     running.process.send_signal(signal.SIGCONT)
     mounted = (0, b"data", 1)
