@@ -109,7 +109,7 @@ class Program:
             return
         path = self.choose(LEDGERS + NAMES + [FLOCK_PATH] * (not agent.is_library))
         flags = self.choose([os.O_RDWR] * 3 + [os.O_RDONLY, os.O_WRONLY])
-        if agent.is_library and flags == os.O_WRONLY or path == FLOCK_PATH:
+        if agent.is_library and flags == os.O_WRONLY:
             flags = os.O_RDWR
         if path in NAMES and flags != os.O_RDONLY:
             flags |= self.choose(
@@ -227,7 +227,8 @@ class Program:
         if file.path == FLOCK_PATH:
             # A local `flock` drops its lock before a conversion that may fail.
             self.run_call(agent, "set_lock", slot, "flock", "unlock", 0, 0)
-            self.run_call(agent, "set_lock", slot, "flock", self.choose(lock_types), 0, 0)
+            lock_type = self.choose(["shared", "exclusive"])
+            self.run_call(agent, "set_lock", slot, "flock", lock_type, 0, 0)
             return
         owner_type = "ofd" if agent.is_library else self.choose(["posix", "ofd"])
         name = self.choose(["unlock", "unlock", "set_lock", "test_lock"])

@@ -84,7 +84,7 @@ void FileSystem::look_up_name(fuse_req_t request, fuse_ino_t parent, const char*
   client_.call_after(kSlowLookupDuration, [this, weak = std::weak_ptr<Lookup>{shared}] {
     if (const auto pending = weak.lock()) restart_volume_lookup(pending);
   });
-  if (!directory_cache_.is_distant(directory) ||
+  if (!directory_cache_.has_high_latency(directory) ||
       (open_predictor_.has_history(shared->thread) &&
        !directory_cache_.may_have_subdirectories(directory)) ||
       !is_opening(shared->thread.thread_id)) {
@@ -376,7 +376,7 @@ void FileSystem::get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_fil
       node != nullptr && node->handle == inode->handle &&
       inode->kernel_size.is_exactly(node->attributes.size) &&
       inode->kernel_permissions.is_exactly(node->attributes) &&
-      directory_cache_.is_distant(*inode) && is_opening(thread.thread_id)) {
+      directory_cache_.has_high_latency(*inode) && is_opening(thread.thread_id)) {
     return reply_attributes(request, *inode, node->attributes);
   }
   const client::Caller caller = credentials_.get_credentials(request);

@@ -161,7 +161,7 @@ void DirectoryCache::look_up_entry(Inode& directory, const std::string& name,
           const client::Result<client::LeasedNode>& found) { callback(make_entry(found)); });
 }
 
-bool DirectoryCache::is_distant(const Inode& file) {
+bool DirectoryCache::has_high_latency(const Inode& file) {
   const std::lock_guard lock(mutex_);
   const Duration round_trip = get_group(file).min_round_trip;
   return round_trip >= std::chrono::milliseconds{1} && round_trip != Duration::max();

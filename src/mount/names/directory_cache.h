@@ -34,7 +34,7 @@ class DirectoryCache {
                      client::Callback<Entry> callback);
 
   /// Whether a round trip to the file's group costs far more than a query of /proc.
-  [[nodiscard]] bool is_distant(const Inode& file);
+  [[nodiscard]] bool has_high_latency(const Inode& file);
   [[nodiscard]] bool may_have_subdirectories(const Inode& directory);
   /// Caches the directories on the path `names` below `directory` in one round trip, as far as they
   /// exist, and then calls `next`.

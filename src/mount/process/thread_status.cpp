@@ -231,12 +231,12 @@ bool has_fatal_signal(pid_t thread_id) {
   const auto get_mask = [&](std::string_view name) {
     return std::strtoull(status.get_field(name).c_str(), nullptr, 16);
   };
-  uint64_t harmless_mask = get_mask("SigBlk") | get_mask("SigIgn") | get_mask("SigCgt");
+  uint64_t nonfatal_signal_mask = get_mask("SigBlk") | get_mask("SigIgn") | get_mask("SigCgt");
   for (const int number :
        {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH}) {
-    harmless_mask |= uint64_t{1} << (number - 1);
+    nonfatal_signal_mask |= uint64_t{1} << (number - 1);
   }
-  return ((get_mask("SigPnd") | get_mask("ShdPnd")) & ~harmless_mask) != 0;
+  return ((get_mask("SigPnd") | get_mask("ShdPnd")) & ~nonfatal_signal_mask) != 0;
 }
 
 bool has_mapped_program(pid_t thread_id) {
