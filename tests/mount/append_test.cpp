@@ -149,6 +149,17 @@ TEST_F(AppendTest, WriteWithUnknownFlagsAtAFormerEndSucceedsAfterALockOrAnOpen) 
   EXPECT_EQ(read_text_file(other_path_), "headL...O...");
 }
 
+TEST_F(AppendTest, TruncatingOpenOfAnEmptyFileUpdatesItsTime) {
+  const std::string path = start_mount().get_path();
+  write_text_file(path, "");
+  const std::array<timespec, 2> times{};
+  ASSERT_EQ(utimensat(AT_FDCWD, path.c_str(), times.data(), 0), 0);
+  write_text_file(path, "");
+  struct stat status {};
+  ASSERT_EQ(stat(path.c_str(), &status), 0);
+  EXPECT_NE(status.st_mtime, 0);
+}
+
 TEST_F(AppendTest, NoAppendAtTheKernelsStaleSizeOverwrites) {
   constexpr int kNoAppendFlag = 0x20;
   if (!has_kernel("6.9")) GTEST_SKIP() << "RWF_NOAPPEND needs Linux 6.9";

@@ -23,10 +23,11 @@ Three more sources of sizes turned up in `fs/fuse`:
 - The kernel can discard any LOOKUP's size, so a closed file has several possible sizes. 0.4.0 assumed the last. A writable open
   without `O_APPEND` now refreshes such a file, and the first lock then needs no second refresh.
 - Each of several parallel writes raises the size to its end whenever its caller runs again. 0.4.0 kept only the last end.
-- `O_TRUNC` zeroes the size without the inode's lock, and nothing shows when. If other descriptors can write, every `O_APPEND` write
-  with unknown flags then appends. Keeping 0 in the set instead would fail a `pwrite` at 0 for as long as the truncating descriptor is
-  idle. So an untraceable `RWF_APPEND` after a write that raced with that open can still go before the end. Turning atomic `O_TRUNC` off
-  would remove this at a round trip for each truncating open; that was not tried.
+- An atomic `O_TRUNC` zeroes the size without a request, after the OPEN and so after appends that followed the truncation. A first
+  version only took every `O_APPEND` write for an append from then on, and I guessed that the rest was a window of microseconds. But
+  `mount/append-beside-truncating-open` showed an `RWF_APPEND` before the end in each of three runs, one of them on 0.4.0. Keeping 0 in the set
+  would fail a `pwrite` at 0 for as long as the truncating descriptor is idle. So atomic `O_TRUNC` is off: the kernel sends a SETATTR under the
+  inode's lock, and the open has no truncation of its own. That costs a round trip for each truncating open of an existing file.
 
 **Moved mounts.** Holding other appends for 5 s after each part of 256 bytes is harsh, so a moved mount finds its path in
 `/proc/self/mountinfo`. Only a detached one holds them.

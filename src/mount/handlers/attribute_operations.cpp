@@ -26,6 +26,14 @@ bool may_depend_on_groups(const client::AttributeChanges& changes, int mask,
          (mask & (FUSE_SET_ATTR_ATIME_NOW | FUSE_SET_ATTR_MTIME_NOW)) != 0;
 }
 
+void record_truncation(Revalidator& revalidator, Inode& inode, uint64_t size) {
+  inode.kernel_size.record_truncation(size);
+  inode.wal_index_memory.truncate_bytes(size);
+  if (inode.is_mapped) inode.mapped_file->clear_failures(size);
+  // Another client can have extended the file since.
+  if (!inode.writable_files.get_any_file().is_delegated()) revalidator.mark_size_stale(inode);
+}
+
 void reply_changed_attributes(fuse_req_t request, Inode& inode,
                               const client::Attributes& attributes) {
   const struct stat status = make_stat_with_kernel_size(inode, attributes);
@@ -43,7 +51,7 @@ void FileSystem::record_locked_request(Inode& inode, const client::File& file,
   if (inode.kernel_size.has_unfinished_call()) revalidator_.start_refresh(inode);
 }
 
-void FileSystem::remove_extended_attribute(fuse_req_t request, fuse_ino_t node_id,
+void FileSystem::handle_inode_lock_barrier(fuse_req_t request, fuse_ino_t node_id,
                                            const char* /*name*/) {
   Inode& inode = inodes_.get_inode(node_id);
   inode.kernel_size.record_locked_request();
@@ -68,7 +76,7 @@ void FileSystem::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct s
     const auto attributes = substitute_if_removed(inode, std::move(result), changes);
     record_change(inode);
     if (!attributes) return reply_error(request, attributes.error());
-    if (changes.size) record_truncation(inode, *changes.size, /*may_race_with_writes=*/false);
+    if (changes.size) record_truncation(revalidator_, inode, *changes.size);
     reply_changed_attributes(request, inode, *attributes);
   };
   // ftruncate. The server itself updates the times and clears the set-ID bits.

@@ -26,14 +26,6 @@ std::shared_ptr<CompletionGroup> FileSystem::make_commit_reply(fuse_req_t reques
   });
 }
 
-void FileSystem::record_truncation(Inode& inode, uint64_t size, bool may_race_with_writes) {
-  inode.kernel_size.record_truncation(size, may_race_with_writes);
-  inode.wal_index_memory.truncate_bytes(size);
-  if (inode.is_mapped) inode.mapped_file->clear_failures(size);
-  // Another client can have extended the file since.
-  if (!inode.writable_files.get_any_file().is_delegated()) revalidator_.mark_size_stale(inode);
-}
-
 // The kernel has pinned the buffer's pages and made them dirty. If they belong to a mapping and
 // have been dropped since, which takes a write-back, the reply fills pages that no longer belong to
 // it.

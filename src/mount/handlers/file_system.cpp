@@ -23,6 +23,9 @@ void call_close_method(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* i
 void configure_connection(void* /*file_system*/, fuse_conn_info* connection) {
   // libfuse enables POSIX and flock locks because their handlers exist.
   connection->want &= ~(FUSE_CAP_SPLICE_READ | FUSE_CAP_ASYNC_DIO | FUSE_CAP_AUTO_INVAL_DATA);
+  // The kernel would zero its size without the inode's lock, at a time that no request shows, and
+  // then position appends there. Without this, it sends a SETATTR after the OPEN.
+  connection->want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
   // RELEASE is a background request. Beyond this limit, later lock requests would overtake it.
   connection->max_background = std::numeric_limits<uint16_t>::max();
 }
@@ -46,7 +49,7 @@ fuse_lowlevel_ops FileSystem::get_operations() {
     }
   };
   operations.setattr = call_method<&FileSystem::set_attributes>;
-  operations.removexattr = call_method<&FileSystem::remove_extended_attribute>;
+  operations.removexattr = call_method<&FileSystem::handle_inode_lock_barrier>;
   operations.statfs = call_method<&FileSystem::get_usage>;
   operations.readlink = call_method<&FileSystem::read_link>;
   operations.mknod = call_method<&FileSystem::make_node>;

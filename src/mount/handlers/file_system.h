@@ -133,7 +133,7 @@ class FileSystem {
   void set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values, int mask,
                       fuse_file_info* info);
   /// Always fails. See `SizeRefresher::wait_for_inode_lock`.
-  void remove_extended_attribute(fuse_req_t request, fuse_ino_t node_id, const char* name);
+  void handle_inode_lock_barrier(fuse_req_t request, fuse_ino_t node_id, const char* name);
   /// Call for a request that is sent under the inode's lock. It extends `file` without data up to
   /// `gap_end_offset`, if that is past its end.
   void record_locked_request(Inode& inode, const client::File& file, uint64_t gap_end_offset);
@@ -201,7 +201,6 @@ class FileSystem {
   /// Replies to an FSYNC or FLUSH. Their calls use no inode or handle, and can complete after the
   /// exit of a caller that is killed while the server is unreachable.
   std::shared_ptr<CompletionGroup> make_commit_reply(fuse_req_t request, const client::File& file);
-  void record_truncation(Inode& inode, uint64_t size, bool may_race_with_writes);
   /// Replies to a direct read, whose buffer can be in a mapping of this mount.
   void reply_read(fuse_req_t request, const Inode& inode, uint64_t offset,
                   const std::shared_ptr<char[]>& data, size_t size);

@@ -121,7 +121,7 @@ std::vector<std::string> FileSystem::inspect_call(const Lookup& lookup,
                                                   const std::optional<OpenCall>& call) {
   if (!call) return {};
   // With these flags, no OPEN takes a prepared file.
-  if ((call->flags & (O_DIRECTORY | O_EXCL | O_PATH | O_TRUNC)) == 0) {
+  if ((call->flags & (O_DIRECTORY | O_EXCL | O_PATH)) == 0) {
     open_predictor_.expect_open(lookup.thread, get_access(call->flags));
   }
   std::vector<std::string> names;

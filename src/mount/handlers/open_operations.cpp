@@ -37,9 +37,7 @@ struct FileSystem::Open {
 FileSystem::Open FileSystem::make_open(fuse_req_t request, fuse_ino_t node_id, int flags) {
   return {.request = request,
           .node_id = node_id,
-          .options = {.access = get_access(flags),
-                      .truncate = (flags & O_TRUNC) != 0,
-                      .caller = credentials_.get_credentials(request)},
+          .options = {.access = get_access(flags), .caller = credentials_.get_credentials(request)},
           .thread = get_thread(request),
           .is_executable = (flags & kExecutionFlag) != 0,
           .is_append_mode = (flags & O_APPEND) != 0};
@@ -53,17 +51,15 @@ void FileSystem::open_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
   }
   Open open = make_open(request, node_id, info->flags);
   open.prepared = open_predictor_.take_open(open.thread, open.options.access);
-  if (auto& prepared = open.prepared;
-      prepared && prepared->access == open.options.access && !open.options.truncate &&
-      prepared->caller == open.options.caller && !prepared->file.is_lost() &&
-      prepared->file.get_node().handle == get_handle(node_id)) {
+  if (auto& prepared = open.prepared; prepared && prepared->access == open.options.access &&
+                                      prepared->caller == open.options.caller &&
+                                      !prepared->file.is_lost() &&
+                                      prepared->file.get_node().handle == get_handle(node_id)) {
     return finish_open(open, std::move(prepared->file), prepared->open_token);
   }
   const auto shared = std::make_shared<Open>(std::move(open));
-  if (!inode.is_mapped || !(shared->options.truncate || inode.read_write_files.has_lost_file()))
-    return send_open(shared);
-  // A later write-back would undo the truncation, or report the loss of revoked stores to this
-  // open.
+  if (!inode.is_mapped || !inode.read_write_files.has_lost_file()) return send_open(shared);
+  // A later write-back would report the loss of revoked stores to this open.
   invalidator_.drop_pages(inode, std::make_shared<CompletionGroup>([=, this](int /*error_number*/) {
                             client_.call_after({}, [=, this] { send_open(shared); });
                           }));
@@ -76,13 +72,13 @@ void FileSystem::create_file(fuse_req_t request, fuse_ino_t parent, const char* 
   open->options.creation =
       info->flags & O_EXCL ? client::Creation::kCreateNew : client::Creation::kCreateIfMissing;
   open->options.mode = mode & ALLPERMS;
+  open->options.truncate = (info->flags & O_TRUNC) != 0;
   send_open(open);
 }
 
 void FileSystem::send_open(const std::shared_ptr<Open>& open) {
   // The library would take a deferred or repeated open for one that began after a loss.
-  if ((open->options.truncate || !open->name.empty()) &&
-      fence_.has_stale_request(open->thread.thread_id)) {
+  if (!open->name.empty() && fence_.has_stale_request(open->thread.thread_id)) {
     return static_cast<void>(fuse_reply_err(open->request, EIO));
   }
   const client::Handle handle = get_handle(open->node_id);
@@ -146,9 +142,8 @@ void FileSystem::finish_open(const Open& open, client::File file, uint64_t open_
                                : fuse_entry_param{.ino = open.node_id};
   Inode& inode = inodes_.get_inode(entry.ino);
   fence_.add_description(info.fh, inode.shared_from_this(), handle.file);
-  if (open.options.truncate) record_truncation(inode, 0, !inode.writable_files.is_empty());
   if (inode.open_count++ == 0) {
-    inode.kernel_size.record_first_open();
+    inode.kernel_size.record_absence_of_writes();
     if (handle.access == client::Access::kReadWrite) prefetch_small_file(handle.file);
   }
   inodes_.revoke_attribute_timeout(inode);

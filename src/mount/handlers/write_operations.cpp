@@ -178,8 +178,7 @@ void FileSystem::start_write(const WritePointer& write, const std::optional<Writ
   const KernelFileSize& kernel_size = write->inode.kernel_size;
   const bool is_at_size = kernel_size.may_be_append_offset(write->offset);
   // Only RWF_NOAPPEND gives an offset that is not a size of the kernel's.
-  if (call ? call->is_append
-           : is_append_mode && (is_at_size || kernel_size.has_racing_truncation())) {
+  if (call ? call->is_append : is_append_mode && is_at_size) {
     return append_part(write, call ? call->size : 0);
   }
   if (!call && is_at_size) return write_with_unknown_flags(write);
@@ -203,8 +202,7 @@ void FileSystem::write_file(fuse_req_t request, fuse_ino_t node_id, const char* 
                                                          static_cast<uint64_t>(offset),
                                                          {bytes.begin(), bytes.end()}});
   const bool is_append_mode = (info->flags & O_APPEND) != 0;
-  const bool may_be_append = is_append_mode || inode.kernel_size.may_be_append_offset(offset) ||
-                             inode.kernel_size.has_racing_truncation();
+  const bool may_be_append = is_append_mode || inode.kernel_size.may_be_append_offset(offset);
   if (!may_be_append) return write_at_offset(write, offset, may_be_append);
   const std::optional<WriteCall> call =
       read_write_call(write->thread_id, offset, is_append_mode, /*may_read_memory=*/false);

@@ -74,22 +74,14 @@ void KernelFileSize::set_resizing(bool is_resizing) {
   is_resizing_ = is_resizing;
 }
 
-void KernelFileSize::record_truncation(uint64_t size, bool may_race_with_writes) {
-  if (!may_race_with_writes) record_absence_of_writes();
+void KernelFileSize::record_truncation(uint64_t size) {
+  record_absence_of_writes();
   const std::lock_guard lock(mutex_);
-  has_racing_truncation_ = has_racing_truncation_ || may_race_with_writes;
-  if (may_race_with_writes) replaced_sizes_.add_sizes(sizes_);
   sizes_.clear();
   refreshed_sizes_.clear();
   add_size(size);
   latest_ = size_before_refresh_ = size;
   forced_size_.reset();
-}
-
-void KernelFileSize::record_first_open() {
-  record_absence_of_writes();
-  const std::lock_guard lock(mutex_);
-  has_racing_truncation_ = false;
 }
 
 bool KernelFileSize::refresh_sizes(const std::function<bool()>& refresh) {
@@ -158,11 +150,6 @@ bool KernelFileSize::may_be_within(uint64_t offset, uint64_t end_offset) const {
 bool KernelFileSize::may_be_append_offset(uint64_t offset) const {
   const std::lock_guard lock(mutex_);
   return sizes_.contains(offset) || replaced_sizes_.contains(offset) || next_part_offset_ == offset;
-}
-
-bool KernelFileSize::has_racing_truncation() const {
-  const std::lock_guard lock(mutex_);
-  return has_racing_truncation_;
 }
 
 bool KernelFileSize::needs_barrier() const {

@@ -53,11 +53,8 @@ class KernelFileSize {
   void record_store(uint64_t end_offset);
   /// The kernel ignores all sizes from the request of a truncation or fallocate to its reply.
   void set_resizing(bool is_resizing);
-  /// Call before the reply to a truncation. One by O_TRUNC has no lock, so it
-  /// `may_race_with_writes` through other descriptors.
-  void record_truncation(uint64_t size, bool may_race_with_writes);
-  /// Call when the file has no descriptor, and so no call in flight.
-  void record_first_open();
+  /// Call before the reply to a truncation, during which the kernel allows no write.
+  void record_truncation(uint64_t size);
   /// Returns `refresh()`, which is true if the kernel has taken a size that it requested meanwhile.
   /// One call at a time.
   bool refresh_sizes(const std::function<bool()>& refresh);
@@ -78,9 +75,6 @@ class KernelFileSize {
   [[nodiscard]] bool may_be_within(uint64_t offset, uint64_t end_offset) const;
   /// Whether the kernel can have chosen `offset` for a part of an append that is in flight.
   [[nodiscard]] bool may_be_append_offset(uint64_t offset) const;
-  /// Whether the kernel can have zeroed its size after later writes, so that any offset is
-  /// possible.
-  [[nodiscard]] bool has_racing_truncation() const;
   /// Whether a replaced size remains, and no pending reply will remove it.
   [[nodiscard]] bool needs_barrier() const;
 
@@ -104,7 +98,6 @@ class KernelFileSize {
   SizeSet write_end_offsets_;
   std::optional<uint64_t> next_part_offset_;
   size_t unanswered_write_count_ = 0;
-  bool has_racing_truncation_ = false;
   bool is_refreshing_ = false;
   bool is_resizing_ = false;
 };
