@@ -4,33 +4,16 @@
 #include <memory>
 
 #include "storage/disk.h"
+#include "storage/integrity_service.h"
 #include "storage/log_position.h"
-#include "storage/store_view.h"
+#include "storage/replicated_log.h"
+#include "storage/snapshot_store.h"
 
 namespace rangefs {
-
-/// Consecutive mutations: self-delimiting and checksummed. Consecutive batches can be concatenated.
-struct LogBatch {
-  LogCursor previous;  ///< The cursor before the first mutation.
-  LogCursor last;
-  std::string_view bytes;             ///< At most `kMaxBatchBytes`; empty if `previous == last`.
-  std::shared_ptr<const void> owner;  ///< Keeps `bytes` valid. Pins a buffer of up to 2 MiB.
-};
-inline constexpr size_t kMaxBatchBytes = size_t{2} << 20;
 
 enum class StoreRole : uint8_t {
   kStandalone,  ///< Starts a new epoch and accepts mutations. Durable means on the local disk.
   kStandby,     ///< Accepts `append_batch` until `promote`. Mutations fail with kIo.
-};
-
-/// File data that does not match its checksums, or that cannot be read.
-struct DataDamage {
-  /// As `snapshot_position`: the file's history, which each of its snapshots may need.
-  static constexpr LogPosition kHistoryPosition = UINT64_MAX - 1;
-
-  FileId file_id = 0;
-  LogPosition snapshot_position = 0;  ///< Of a named snapshot; 0 for the current contents.
-  DataExtent range;                   ///< From the first damaged byte to the last.
 };
 
 struct StoreOptions {
@@ -113,28 +96,10 @@ struct StoreStatistics {
   bool has_failed = false;
 };
 
-struct SnapshotProgress {
-  uint64_t copied_file_count = 0;
-  uint64_t total_file_count = 0;
-  uint64_t byte_count = 0;
-};
-
-/// Produces a copy of a store at one position, for a SnapshotInstaller. Holds no lock between
-/// calls, and writers cannot fail it. Not thread-safe. Must not outlive the store.
-class SnapshotReader {
- public:
-  virtual ~SnapshotReader() = default;
-  /// The next checksummed chunk, of at most 8 MiB; empty after the last one. Reads the disk.
-  virtual IoResult<std::string> read_chunk() = 0;
-  [[nodiscard]] virtual SnapshotProgress get_progress() const = 0;
-};
-
-using RepairSource = std::function<IoResult<std::string>(std::string_view request)>;
-
 /// The production Store. See docs/storage.md. Thread-safe.
 ///
 /// The destructor of a store with threads makes every mutation locally durable, and joins them.
-class LogStore : public Store {
+class LogStore : public Store, public SnapshotStore, public IntegrityService, public ReplicatedLog {
  public:
   /// Recovers the store on `disk`, or initializes an empty disk.
   static IoResult<std::unique_ptr<LogStore>> open(std::shared_ptr<Disk> disk,
@@ -160,8 +125,6 @@ class LogStore : public Store {
   virtual IoResult<DataExtent> find_data_extent(FileId file_id, uint64_t offset) = 0;
   /// Takes no mutex.
   [[nodiscard]] virtual PoolSpace get_pool_space() const = 0;
-  /// Makes the store refuse writes, as on a full disk, while its blocks take `byte_count`.
-  virtual void set_pool_limit(uint64_t byte_count) = 0;
   /// See `StoreView::get_lost_length`. Waits for the disk.
   virtual uint64_t get_lost_length(FileId file_id, uint64_t offset) = 0;
   /// For bulk readers, between their reads: blocks while requests need the device. In the long run
@@ -172,84 +135,6 @@ class LogStore : public Store {
   virtual bool run_task(StoreTask task) = 0;
   /// Only without threads. Runs tasks until none has work, and returns whether any had.
   bool run_pending_tasks();
-
-  // Named snapshots. They are mutations, so they are durable and replicated like any other.
-
-  static constexpr size_t kMaxSnapshotCount = 1000;
-  static constexpr size_t kMaxSnapshotNameLength = 255;
-
-  /// Takes constant time. Fails with kExists if the name is in use, with kInvalid if it is empty or
-  /// too long, and with kTooManyLinks at `kMaxSnapshotCount`.
-  virtual StoreResult<NamedSnapshot> create_named_snapshot(std::string_view name) = 0;
-  /// Fails with kNotFound. Open views of it stay valid; its space is freed in the background.
-  virtual StoreResult<LogPosition> delete_named_snapshot(std::string_view name) = 0;
-  /// Oldest first.
-  [[nodiscard]] virtual std::vector<NamedSnapshot> list_named_snapshots() const = 0;
-  /// The view of a named snapshot or, without a name, of a position that includes every earlier
-  /// mutation; that logs nothing and works on a standby. Waits until those mutations are applied;
-  /// without threads, runs the necessary tasks. Fails with kInvalid for an unknown name.
-  virtual IoResult<std::unique_ptr<StoreView>> open_view(
-      std::optional<std::string_view> snapshot_name = std::nullopt) = 0;
-
-  // Damage and repair.
-
-  /// What reads and the scrub have found, until it is repaired, overwritten or deleted. Durable.
-  [[nodiscard]] virtual std::vector<DataDamage> list_damage() const = 0;
-  /// Names the file by its path, the snapshot and the range.
-  [[nodiscard]] virtual std::string describe_damage(const DataDamage& damage) const = 0;
-  /// Verifies every block on the device, snapshots included, without a pause, and updates
-  /// `list_damage`. `on_progress` gets the size of each verified part. Blocks.
-  virtual IoResult<> scrub_data(absl::FunctionRef<void(uint64_t byte_count)> on_progress) = 0;
-  /// Compares the free-space map with the blocks that files and snapshots refer to, and describes
-  /// each difference. Frees blocks that nothing refers to. Blocks, and stops the application of
-  /// writes meanwhile.
-  virtual IoResult<std::vector<std::string>> check_allocation() = 0;
-
-  /// `source` runs on a store thread, or in a blocking read, when a block is damaged and before the
-  /// read fails. It may block. It passes `request`, of under 100 bytes, to `read_repair_data` of
-  /// other replicas, and returns the first successful result. After this call the previous one
-  /// never runs.
-  virtual void set_repair_source(RepairSource source) = 0;
-  /// Answers another replica with at most 1 MiB and 100 bytes of verified data. Never calls the
-  /// repair source. Waits for the disk.
-  virtual IoResult<std::string> read_repair_data(std::string_view request) = 0;
-
-  // Replication. Only `read_batch` and snapshots wait for the disk.
-
-  /// The cursor of the latest mutation, durable or not. Position 0 means that the store was
-  /// initialized as a standby and holds nothing.
-  [[nodiscard]] virtual LogCursor get_last_cursor() const = 0;
-  /// See `have_diverged`.
-  [[nodiscard]] virtual std::vector<EpochId> list_epoch_ids() const = 0;
-  /// Every mutation up to this position is on this machine's disk. One atomic load.
-  [[nodiscard]] virtual LogPosition get_local_durable_position() const = 0;
-  /// Turns a standby into a primary, in memory only. Fails unless `epoch` exceeds the epoch of the
-  /// last position; no two calls in a group may use the same epoch. Logs one mutation, which
-  /// persists the epoch. From then on a position is durable once it is on the local disk and
-  /// `set_replicated_position` has reached it. To demote, destroy the store and open it again.
-  virtual IoResult<> promote(uint64_t epoch) = 0;
-  /// Reports that enough standbys have `position` on disk. Lower values than before are ignored.
-  /// On a standby, reports that `position` is committed. Later mutations stay out of
-  /// checkpoints, and so within reach of `rewind_store`, while they fit half of the log.
-  virtual void set_replicated_position(LogPosition position) = 0;
-  /// If this log left the epoch of `position`, or skipped it, before reaching `position`: the last
-  /// position before that. Another log's mutations after it can never be committed.
-  [[nodiscard]] virtual std::optional<LogPosition> find_fork_position(LogPosition position) = 0;
-  /// `listener` gets each batch in order, on a store thread, just before the local write starts.
-  /// It must not block or call `set_batch_listener`. After this call the previous one never runs.
-  virtual void set_batch_listener(std::function<void(const LogBatch&)> listener) = 0;
-  /// The mutations that follow `cursor`, among those that have reached the listener; empty if
-  /// there are none yet. Fails with kNotInLog if `cursor` is too old or from another history.
-  virtual IoResult<LogBatch> read_batch(const LogCursor& cursor) = 0;
-  /// On a standby: appends `LogBatch::bytes` and returns the new last position, which the caller
-  /// acknowledges from `call_when_durable`. Changes nothing if it fails: with kNotInLog if the
-  /// bytes are damaged or do not follow `get_last_cursor`, with kInvalid if they have an unknown
-  /// table, or with kWouldBlock while the write buffer is full (see `call_when_writable`).
-  virtual IoResult<LogPosition> append_batch(std::string_view bytes) = 0;
-  /// Takes the receiver's `SnapshotInstaller::get_manifest`. The copy has the named snapshots and
-  /// only the blocks that the receiver lacks; blocks that are damaged here fail to read there.
-  /// Waits like `open_view`.
-  virtual IoResult<std::unique_ptr<SnapshotReader>> create_snapshot(std::string_view manifest) = 0;
 };
 
 enum class SnapshotUse : uint8_t {

@@ -18,7 +18,8 @@ tl::unexpected<NetError> convert_error(const IoError& error) {
 
 }  // namespace
 
-LogSender::LogSender(Epoch epoch, LogStore& store, Coordinator& coordinator, GroupTiming timing)
+LogSender::LogSender(Epoch epoch, ReplicatedLog& store, Coordinator& coordinator,
+                     GroupTiming timing)
     : epoch_(epoch), store_(store), coordinator_(coordinator), timing_(timing) {
   store_.set_batch_listener([this](const LogBatch& batch) { publish_batch(batch); });
   single_copy_thread_ = std::jthread(std::bind_front(&LogSender::commit_single_copy, this));

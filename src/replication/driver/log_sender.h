@@ -17,7 +17,7 @@ namespace rangefs {
 class LogSender {
  public:
   /// Becomes the batch listener of `store`, which must stay valid until `stop` returns.
-  LogSender(Epoch epoch, LogStore& store, Coordinator& coordinator, GroupTiming timing);
+  LogSender(Epoch epoch, ReplicatedLog& store, Coordinator& coordinator, GroupTiming timing);
 
   /// Serves one connection until it fails, or until the same standby connects again.
   void serve_standby(const std::shared_ptr<Channel>& channel, const Hello& hello);
@@ -61,7 +61,7 @@ class LogSender {
   void receive_acknowledgements(Subscriber& subscriber);
 
   const Epoch epoch_;
-  LogStore& store_;
+  ReplicatedLog& store_;
   Coordinator& coordinator_;
   const GroupTiming timing_;
   std::mutex mutex_;
