@@ -167,38 +167,66 @@ TEST_F(KernelClientTest, SuccessorKeepsItsLockWhenTheReplyToTheReturnIsLost) {
   EXPECT_EQ(holder.try_lock(101), -EAGAIN);
 }
 
-TEST_F(KernelClientTest, FollowsAReferralLikeTheMount) {
-  const TemporaryDirectory directory;
-  LocalLauncher launcher(get_program_path(), directory.get_path());
-  const auto start_group = [&](const std::string& name) {
-    LocalGroup group = launcher.start_group(
-        {.directory = directory.get_path(name),
+/// The guest mounts a root group through the proxy, and reaches the volume /east by a referral.
+class KernelClusterTest : public KernelClientTest {
+ protected:
+  /// Returns the addresses of the root group.
+  std::string start_cluster(int lease_seconds) {
+    const LocalGroup root = start_group("root", lease_seconds);
+    const LocalGroup east = start_group("east", lease_seconds);
+    EXPECT_TRUE(wait_until([&] {  // Fails until the group has registered.
+      return run_command({get_program_path(), "cluster", "add-volume", "/east", "--group", "east",
+                          "--group-config", root.config_path})
+                 .exit_code == 0;
+    }));
+    proxy_.emplace(find_primary(root));
+    guest_.emplace();
+    // Linux ignores the port of a referral, which is why a group needs a proxy on port 2049.
+    guest_->forward_nfs_port(find_primary(east));
+    guest_->mount_server(proxy_->get_address(), "vers=4.2");
+    return root.get_nfs_addresses();
+  }
+
+ private:
+  LocalGroup start_group(const std::string& name, int lease_seconds) {
+    LocalGroup group = launcher_.start_group(
+        {.directory = directory_.get_path(name),
          .name = name,
          .root_group = "root",
          .member_count = 2,
-         .serve_arguments = {"--threads=1", "--log-size-mib=16", "--no-root-squash"}});
+         .serve_arguments = {"--threads=1", "--log-size-mib=16", "--no-root-squash",
+                             fmt::format("--lease-seconds={}", lease_seconds)}});
     EXPECT_TRUE(wait_until([&] { return group.is_ready(); }));
     return group;
-  };
-  const auto find_primary = [](const LocalGroup& group) {
+  }
+
+  static std::string find_primary(const LocalGroup& group) {
     return group.members[is_nfs_server_responding(group.members[0].nfs_address) ? 0 : 1]
         .nfs_address;
-  };
-  const LocalGroup root = start_group("root");
-  const LocalGroup east = start_group("east");
-  ASSERT_TRUE(wait_until([&] {  // Fails until the group has registered.
-    return run_command({get_program_path(), "cluster", "add-volume", "/east", "--group", "east",
-                        "--group-config", root.config_path})
-               .exit_code == 0;
-  }));
-  guest_.emplace();
-  // Linux ignores the port of a referral, which is why a group needs a proxy on port 2049.
-  guest_->forward_nfs_port(find_primary(east));
-  guest_->mount_server(find_primary(root), "vers=4.2");
+  }
+
+  TemporaryDirectory directory_;
+  LocalLauncher launcher_{get_program_path(), directory_.get_path()};
+};
+
+TEST_F(KernelClusterTest, LostLockFencesTheClientInAnotherGroup) {
+  MountProcess& mount = start_mount(start_cluster(6));
+  const AgentFile guard = open_in_guest("guard");
+  const AgentFile ledger = open_file(guard.agent, "/mnt/east/ledger", O_RDWR | O_CREAT | O_DIRECT);
+  ASSERT_EQ(guard.try_lock(0), 0);
+  ASSERT_EQ(ledger.agent.write_text(ledger.descriptor, 0, "old"), 3);
+  proxy_->hold_traffic();
+  ASSERT_EQ(open_file(mount.get_path("guard")).wait_for_lock(0), 0);
+  EXPECT_EQ(ledger.agent.write_text(ledger.descriptor, 0, "bad"), -EIO);
+  EXPECT_EQ(read_text_file(mount.get_path("east/ledger")), "old");
+}
+
+TEST_F(KernelClusterTest, FollowsAReferralLikeTheMount) {
+  const std::string root_addresses = start_cluster(90);
   const AgentFile holder = open_in_guest("east/ledger");
   for (int index = 0; index < kLockCount; ++index) ASSERT_EQ(holder.try_lock(2 * index), 0);
 
-  MountProcess& mount = start_mount(root.get_nfs_addresses());
+  MountProcess& mount = start_mount(root_addresses);
   expect_locks_held(holder, open_file(mount.get_path("east/ledger")));
   EXPECT_EQ(run_command({"sh", "-c", "cd $0 && find . -type f", mount.get_mountpoint()}).output,
             "./east/ledger\n");

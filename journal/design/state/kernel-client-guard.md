@@ -66,7 +66,8 @@ DESTROY_CLIENTID at the group that owns it ends it too. One at another group doe
 ## Tests
 
 `kernel_client_guard_test.cpp` has each rule, with an injected clock. With Linux 6.12, `KilledWriterTest` and
-`RevokedClientChangesNothingUntilItRemounts` fail against 0.4.0. `cluster/kernel_client_changes_another_group` covers the groups.
+`RevokedClientChangesNothingUntilItRemounts` fail against 0.4.0. `cluster/kernel_client_changes_another_group` and
+`LostLockFencesTheClientInAnotherGroup` cover the groups.
 
 ## What remains
 

@@ -2,13 +2,21 @@
 """A kernel client that has lost its lock in one group still changes files in another.
 
 A raw client sends what Linux does. It is cut off only from the group with its lock, so it never
-learns of the loss. With --control its write precedes the partition.
+learns of the loss. With --etcd-outage its lease expires while the groups cannot exchange fences.
+With --control its write precedes the partition.
 """
 
 import json
+import subprocess
+import sys
 
-from cluster_harness import IS_CONTROL, run_scenario, wait_until
+from cluster_harness import IS_CONTROL, BackgroundCall, run_scenario, wait_until
 from raw_kernel_client import LEASE_SECONDS, connect_kernel_client, create_file, wire
+
+
+def read_fence_table():
+    command = ["etcdctl", "get", "--print-value-only", "/rangefs/client-fences/main"]
+    return json.loads(subprocess.check_output(command, env={"ETCDCTL_API": "3"}) or "{}")
 
 
 def check_change(cluster):
@@ -21,10 +29,20 @@ def check_change(cluster):
     write = wire.build_write(ledger.stateid, 0, b"old")
     if IS_CONTROL:
         ledger.call(write)
+    client = cluster.connect_client(delegations=False)
+    guard = client.open("/east/guard", "r+")
+    has_outage = "--etcd-outage" in sys.argv
+    if has_outage:
+        wait_until(lambda: len(read_fence_table()) == len(cluster.groups))
+        cluster.stop_etcd()
     east_client.disconnect()
 
-    client = cluster.connect_client(delegations=False)
-    with client.open("/east/guard", "r+").lock(timeout=60):
+    call = BackgroundCall(lambda: guard.lock(timeout=90))
+    if has_outage:
+        wait_until(lambda: "wait for etcd" in east.run_admin("health").stdout)
+        assert not call.is_finished()
+        cluster.start_etcd()
+    with call.wait_for_result(100):
         client.open("/west/ledger", "r+").write(0, b"new")
         if not IS_CONTROL:
             ledger.call(write)
