@@ -1,5 +1,6 @@
 #include "admin/access_audit.h"
 
+#include <absl/time/clock.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
@@ -45,6 +46,13 @@ AdminJson describe_change(const FileChange& change) {
 }
 
 }  // namespace
+
+std::string format_change_event(uint64_t id, const FileChange& change) {
+  static constexpr std::array kEventNames{"remove", "rename", "truncate", "permissions"};
+  AdminJson details{{"id", fmt::format("{:016x}", id)}};
+  details.update(describe_change(change));
+  return format_audit_line(absl::Now(), kEventNames.at(static_cast<size_t>(change.kind)), details);
+}
 
 void AccessAudit::record_refusal(AccessRefusal refusal) {
   ++refusal_count_;
@@ -120,13 +128,6 @@ void AccessAudit::finish_interval() {
   for (const auto& [key, entry] : repetitions) {
     if (entry.count > 0) entry.write_event(entry.scope, entry.count);
   }
-}
-
-void AccessAudit::record_file_change(FileChange change) {
-  static constexpr std::array kEventNames{"remove", "rename", "truncate", "permissions"};
-  const char* name = kEventNames.at(static_cast<size_t>(change.kind));
-  log_.append_frequent_event(name,
-                             [change = std::move(change)] { return describe_change(change); });
 }
 
 }  // namespace rangefs

@@ -6,7 +6,10 @@
 
 namespace rangefs {
 
-/// Writes refusals and file changes to the audit log. A client that is refused in a loop cannot
+/// The line of the audit log for `change`, with the current time.
+std::string format_change_event(uint64_t id, const FileChange& change);
+
+/// Writes refusals to the audit log. A client that is refused in a loop cannot
 /// fill the disk or displace the refusals of others. Thread-safe, and never blocks.
 class AccessAudit {
  public:
@@ -22,7 +25,6 @@ class AccessAudit {
   void record_refused_reclaim(const RefusedReclaim& refusal);
   /// Also warns in the server's log, with the upgrade step.
   void record_outdated_client(const ClientName& client);
-  void record_file_change(FileChange change);
   /// Writes the counts of repetitions and starts a new interval.
   void finish_interval();
   [[nodiscard]] uint64_t get_refusal_count() const { return refusal_count_; }

@@ -85,8 +85,16 @@ class AdminService::Implementation : public ServerObserver {
     access_audit.record_refusal(std::move(refusal));
   }
 
-  void record_file_change(FileChange&& change) override {
-    access_audit.record_file_change(std::move(change));
+  std::string format_file_change(uint64_t id, const FileChange& change) override {
+    return format_change_event(id, change);
+  }
+
+  void record_file_change(AuditRecord&& record) override {
+    audit_log.append_record(std::move(record));
+  }
+
+  void recover_file_changes(std::vector<AuditRecord>&& records) override {
+    audit_log.recover_records(std::move(records));
   }
 
   void record_outdated_client(const ClientName& client) override {

@@ -1,19 +1,44 @@
 #include "admin/audit_log.h"
 
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/str_split.h>
 #include <absl/time/clock.h>
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
+#include <fstream>
 #include <system_error>
 
 #include "admin/text_format.h"
-#include "base/unique_fd.h"
+#include "storage/schema/tables.h"
 
 namespace rangefs {
 namespace {
 
 constexpr int kAuditFormatVersion = 1;
 constexpr std::chrono::seconds kSyncInterval{1};
+/// For the other events among and after the recovered records. Past this, a record may be repeated.
+constexpr size_t kRecoveryMarginSize = size_t{4} << 20;
+
+/// Up to `max_size` bytes from the end of the file. Empty if it cannot be read.
+std::string read_tail(const std::filesystem::path& path, size_t max_size) {
+  std::error_code error;
+  const uintmax_t file_size = std::filesystem::file_size(path, error);
+  if (error) return {};
+  std::string tail(std::min<uintmax_t>(file_size, max_size), '\0');
+  std::ifstream file{path, std::ios::binary};
+  file.seekg(-std::ssize(tail), std::ios::end).read(tail.data(), std::ssize(tail));
+  tail.resize(file.gcount());
+  return tail;
+}
+
+bool is_same_file(const UniqueFd& first, const UniqueFd& second) {
+  struct stat first_status {};
+  struct stat second_status {};
+  return fstat(first.get(), &first_status) == 0 && fstat(second.get(), &second_status) == 0 &&
+         first_status.st_ino == second_status.st_ino;
+}
 
 /// On failure the file keeps its length, so that it never ends in a partial line.
 tl::expected<UniqueFd, std::error_code> append_text(const std::filesystem::path& path,
@@ -35,6 +60,14 @@ tl::expected<UniqueFd, std::error_code> append_text(const std::filesystem::path&
 
 }  // namespace
 
+std::string format_audit_line(absl::Time time, const char* event_name, const AdminJson& details) {
+  AdminJson event{{"time", absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", time, absl::UTCTimeZone())},
+                  {"version", kAuditFormatVersion},
+                  {"event", event_name}};
+  event.update(details);
+  return format_json(event) + '\n';
+}
+
 AuditLog::AuditLog(std::filesystem::path path, const ServerSlot& slot)
     : path_(std::move(path)),
       slot_(slot),
@@ -42,22 +75,42 @@ AuditLog::AuditLog(std::filesystem::path path, const ServerSlot& slot)
 
 void AuditLog::append_event(const char* name, const AdminJson& details,
                             std::vector<FileId> file_ids) {
-  queue_event({absl::Now(), name, [details] { return details; }, std::move(file_ids)});
+  queue_entry(Event{absl::Now(), name, [details] { return details; }, std::move(file_ids)});
 }
 
 void AuditLog::append_frequent_event(const char* name, std::function<AdminJson()> describe) {
-  queue_event({absl::Now(), name, std::move(describe)});
+  queue_entry(Event{absl::Now(), name, std::move(describe)});
 }
 
-void AuditLog::queue_event(Event event) {
+void AuditLog::append_record(AuditRecord record) { queue_entry(std::move(record)); }
+
+void AuditLog::recover_records(std::vector<AuditRecord> records) {
+  wait_until_written();
+  size_t size = kRecoveryMarginSize;
+  for (const AuditRecord& record : records) size += record.line.size();
+  const std::string tail = read_tail(path_, size);
+  // A power loss can leave a partial line.
+  bool needs_newline = !tail.empty() && tail.back() != '\n';
+  const absl::flat_hash_set<absl::string_view> lines = absl::StrSplit(tail, '\n');
+  for (AuditRecord& record : records) {
+    if (lines.contains({record.line.data(), record.line.size() - 1})) record.line.clear();
+    if (std::exchange(needs_newline, false)) record.line.insert(0, "\n");
+    append_record(std::move(record));
+  }
+  wait_until_written();
+}
+
+void AuditLog::queue_entry(Entry entry) {
   std::unique_lock lock{mutex_};
-  if (queue_.size() >= kMaxQueuedEvents) {
+  // `has_backlog` bounds the records.
+  if (const Event* event = std::get_if<Event>(&entry);
+      event != nullptr && queue_.size() >= kMaxQueuedEvents) {
     lock.unlock();
     ++lost_event_count_;
-    return spdlog::error("the audit queue is full; the event is: {} {}, file IDs [{}]", event.name,
-                         format_json(event.describe()), fmt::join(event.file_ids, ", "));
+    return spdlog::error("the audit queue is full; the event is: {} {}, file IDs [{}]", event->name,
+                         format_json(event->describe()), fmt::join(event->file_ids, ", "));
   }
-  queue_.push_back(std::move(event));
+  queue_.push_back(std::move(entry));
   if (queue_.size() == kBacklogEventCount) has_backlog_ = true;
   queue_changed_.notify_all();
 }
@@ -70,55 +123,72 @@ void AuditLog::wait_until_written() {
 void AuditLog::write_events(const std::stop_token& stop_token) {
   const auto has_events = [this] { return !queue_.empty(); };
   UniqueFd unsynced_file;
+  std::vector<uint64_t> record_ids;
   auto next_sync_time = std::chrono::steady_clock::now();
   std::unique_lock lock{mutex_};
   while (unsynced_file || queue_changed_.wait(lock, stop_token, has_events)) {
     queue_changed_.wait_until(lock, stop_token, next_sync_time, has_events);
-    const auto events = std::exchange(queue_, {});
+    const auto entries = std::exchange(queue_, {});
     has_backlog_ = false;
     is_writing_ = true;
     lock.unlock();
-    if (const std::string text = format_events(events); !text.empty()) {
-      if (auto file = append_text(path_, text)) {
-        unsynced_file = std::move(*file);
-      } else {
-        lost_event_count_ += events.size();
-        spdlog::error("cannot append to the audit log {}: {}; the events are:\n{}", path_.native(),
-                      file.error().message(), text);
-      }
+    std::string text;
+    for (const Entry& entry : entries) {
+      text += format_entry(entry);
+      if (const auto* record = std::get_if<AuditRecord>(&entry)) record_ids.push_back(record->id);
     }
+    if (!entries.empty()) append_batch(text, entries.size(), unsynced_file);
     if (unsynced_file &&
         (stop_token.stop_requested() || std::chrono::steady_clock::now() >= next_sync_time)) {
-      if (fsync(unsynced_file.get()) != 0) {
-        ++lost_event_count_;
-        spdlog::error("cannot sync the audit log {}: {}", path_.native(),
-                      std::generic_category().message(errno));
-      }
-      unsynced_file.reset();
+      sync_file(std::exchange(unsynced_file, {}));
       next_sync_time = std::chrono::steady_clock::now() + kSyncInterval;
     }
+    if (!unsynced_file) erase_rows(record_ids);
     lock.lock();
     is_writing_ = false;
     queue_changed_.notify_all();
   }
 }
 
-std::string AuditLog::format_events(const std::vector<Event>& events) const {
-  std::string text;
-  for (const Event& event : events) {
-    AdminJson record{
-        {"time", absl::FormatTime("%Y-%m-%dT%H:%M:%E3SZ", event.time, absl::UTCTimeZone())},
-        {"version", kAuditFormatVersion},
-        {"event", event.name}};
-    record.update(event.describe());
-    const auto attached = event.file_ids.empty() ? nullptr : slot_.get_server();
-    for (const FileId file_id : event.file_ids) {
-      record["files"].push_back(attached ? find_path(attached->store, file_id)
-                                         : fmt::format("(file {})", file_id));
-    }
-    text += format_json(record) + '\n';
+void AuditLog::append_batch(const std::string& text, size_t event_count, UniqueFd& unsynced_file) {
+  auto file = append_text(path_, text);
+  if (!file) {
+    lost_event_count_ += event_count;
+    return spdlog::error("cannot append to the audit log {}: {}; the events are:\n{}",
+                         path_.native(), file.error().message(), text);
   }
-  return text;
+  // The previous file may have been rotated, and its records are about to be erased.
+  if (unsynced_file && !is_same_file(unsynced_file, *file)) sync_file(std::move(unsynced_file));
+  unsynced_file = std::move(*file);
+}
+
+void AuditLog::sync_file(UniqueFd file) {
+  // The file may be new, so its name needs a sync too.
+  const UniqueFd directory{open(path_.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  if (fsync(file.get()) == 0 && fsync(directory.get()) == 0) return;
+  ++lost_event_count_;
+  spdlog::error("cannot sync the audit log {}: {}", path_.native(),
+                std::generic_category().message(errno));
+}
+
+std::string AuditLog::format_entry(const Entry& entry) const {
+  if (const auto* record = std::get_if<AuditRecord>(&entry)) return record->line;
+  const auto& event = std::get<Event>(entry);
+  AdminJson details = event.describe();
+  const auto attached = event.file_ids.empty() ? nullptr : slot_.get_server();
+  for (const FileId file_id : event.file_ids) {
+    details["files"].push_back(attached ? find_path(attached->store, file_id)
+                                        : fmt::format("(file {})", file_id));
+  }
+  return format_audit_line(event.time, event.name, details);
+}
+
+void AuditLog::erase_rows(std::vector<uint64_t>& record_ids) const {
+  const auto attached = record_ids.empty() ? nullptr : slot_.get_server();
+  if (!attached) return;
+  for (const uint64_t id : std::exchange(record_ids, {})) {
+    attached->store.erase_row<AuditEventRow>({id});
+  }
 }
 
 }  // namespace rangefs

@@ -6,14 +6,18 @@
 #include <condition_variable>
 #include <filesystem>
 #include <mutex>
-#include <optional>
 #include <thread>
+#include <variant>
 #include <vector>
 
 #include "admin/admin_request.h"
 #include "admin/server_slot.h"
+#include "base/unique_fd.h"
 
 namespace rangefs {
+
+/// One JSON object and a newline.
+std::string format_audit_line(absl::Time time, const char* event_name, const AdminJson& details);
 
 /// Appends one JSON object per line to a file, on its own thread. The file is opened for each
 /// batch, so renaming it rotates it. It is synced at most once a second, because a sync delays
@@ -29,6 +33,11 @@ class AuditLog {
   void append_event(const char* name, const AdminJson& details, std::vector<FileId> file_ids = {});
   /// For events that clients can cause at a high rate: `describe` runs on the log's thread.
   void append_frequent_event(const char* name, std::function<AdminJson()> describe);
+  /// For an event that the store has too. Its AuditEventRow is erased once the file is synced.
+  void append_record(AuditRecord record);
+  /// The same after a restart or failover, except for the records that the end of the file has.
+  /// Returns when they are written.
+  void recover_records(std::vector<AuditRecord> records);
   /// Returns when no event is queued or being written.
   void wait_until_written();
 
@@ -48,10 +57,16 @@ class AuditLog {
     std::function<AdminJson()> describe;
     std::vector<FileId> file_ids;
   };
+  using Entry = std::variant<Event, AuditRecord>;
 
-  void queue_event(Event event);
+  void queue_entry(Entry entry);
   void write_events(const std::stop_token& stop_token);
-  std::string format_events(const std::vector<Event>& events) const;
+  /// Replaces `unsynced_file` with the file that it has written to.
+  void append_batch(const std::string& text, size_t event_count, UniqueFd& unsynced_file);
+  void sync_file(UniqueFd file);
+  std::string format_entry(const Entry& entry) const;
+  /// Keeps `record_ids` while no server is attached.
+  void erase_rows(std::vector<uint64_t>& record_ids) const;
 
   const std::filesystem::path path_;
   const ServerSlot& slot_;
@@ -59,7 +74,7 @@ class AuditLog {
   std::atomic<bool> has_backlog_ = false;
   std::mutex mutex_;
   std::condition_variable_any queue_changed_;
-  std::vector<Event> queue_;
+  std::vector<Entry> queue_;
   bool is_writing_ = false;
   std::jthread writer_;
 };

@@ -6,7 +6,9 @@
 
 namespace rangefs {
 
-/// Everything about a file that decides who may access it. Part of the on-disk format.
+inline constexpr uint32_t kExecuteBits = S_IXUSR | S_IXGRP | S_IXOTH;
+
+/// Everything about a file that decides who may access it.
 struct FileSecurity {
   uint32_t mode = 0;
   uint32_t uid = 0;
@@ -23,8 +25,7 @@ FileSecurity get_security(const File& file) {
 
 /// Whether every user may search this directory, so that a lookup in it needs no check.
 inline bool is_searchable_by_all(const FileSecurity& directory) {
-  constexpr uint32_t kSearchBits = S_IXUSR | S_IXGRP | S_IXOTH;
-  return (directory.mode & kSearchBits) == kSearchBits;
+  return (directory.mode & kExecuteBits) == kExecuteBits;
 }
 
 }  // namespace rangefs

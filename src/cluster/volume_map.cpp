@@ -18,7 +18,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeEntry, id, path, group, uid, gid, mode,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroupEntry, nfs_addresses, monitor_addresses,
                                                 store_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileSecurity, uid, gid, mode)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeMap, last_volume_id, groups, volumes, parents)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PendingParent, id, path, security, confirmed_groups)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeMap, last_volume_id, groups, volumes, parents,
+                                   pending_parents)
 
 namespace {
 
@@ -113,7 +115,8 @@ ClusterResult<VolumeMap> VolumeMapClient::decode_map(const EtcdClient::Entry& en
   if (!entry) return VolumeMap{};
   try {
     auto json = nlohmann::json::parse(entry->value);
-    json.emplace("parents", nlohmann::json::object());  // Absent before version 0.4.0.
+    json.emplace("parents", nlohmann::json::object());         // Absent before version 0.4.0.
+    json.emplace("pending_parents", nlohmann::json::array());  // Absent before version 0.5.0.
     if (json.at("version") == VolumeMap::kFormatVersion) return json.get<VolumeMap>();
     return tl::make_unexpected(
         fmt::format("etcd key {} has format version {}; this program reads version {}", key_,

@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <tl/expected.hpp>
 #include <vector>
@@ -42,9 +43,18 @@ struct VolumeEntry {
 struct GroupEntry {
   std::vector<std::string> nfs_addresses;                ///< HOST:PORT, numeric hosts first.
   std::map<std::string, std::string> monitor_addresses;  ///< By member name.
-  /// As in the group's MemberList. Empty until a primary after version 0.3.0 has set it.
+  /// As in the group's MemberList. Empty until a primary has set it.
   std::string store_id;
   bool operator==(const GroupEntry&) const = default;
+};
+
+/// A ParentRestriction of the root group. The other groups enforce it beside `VolumeMap::parents`.
+struct PendingParent {
+  uint64_t id = 0;
+  std::string path;
+  FileSecurity security;
+  std::set<std::string> confirmed_groups;
+  bool operator==(const PendingParent&) const = default;
 };
 
 struct VolumeMap {
@@ -56,6 +66,7 @@ struct VolumeMap {
   std::vector<VolumeEntry> volumes;  ///< In the order of their paths.
   /// By path: the root group's directories above a volume that not everyone may search.
   std::map<std::string, FileSecurity> parents;
+  std::vector<PendingParent> pending_parents;
   bool operator==(const VolumeMap&) const = default;
 
   /// Null if there is none.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/pending_parents.h"
 #include "cluster/volume_directories.h"
 #include "replication/membership/member_record.h"
 
@@ -38,7 +39,10 @@ void VolumeService::attach_server(NfsServer& server, Store& store) {
   store_ = &store;
   fences_.attach_server(server, store);
   pending_volume_ids_.clear();
+  ++attachment_count_;
+  is_map_current_ = false;
   apply_map();
+  server_attached_.notify_all();
 }
 
 void VolumeService::detach_server() {
@@ -63,22 +67,27 @@ std::vector<std::string> VolumeService::list_local_paths() {
 
 void VolumeService::run_updates(const std::stop_token& stop_token) {
   VolumeMapClient client{options_.group.etcd, options_.group.root_group};
-  std::condition_variable_any stop_condition;
   std::string logged_error;
-  // Serving waits for the map, but not for name resolution or a write to etcd.
-  if (auto map = client.read_map()) publish_map(std::move(*map));
   while (!stop_token.stop_requested()) {
+    std::unique_lock lock{mutex_};
+    const uint64_t attachment_count = attachment_count_;
+    const bool is_map_current = is_map_current_;
+    lock.unlock();
+    // Serving waits for the map, but not for name resolution or a write to etcd.
+    if (!is_map_current) {
+      if (auto map = client.read_map()) publish_map(std::move(*map), attachment_count);
+    }
     auto map = client.update_map(std::bind_front(&VolumeService::update_entries, this));
     const std::string error = map ? "" : map.error();
     if (std::exchange(logged_error, error) != error && !map) {
       spdlog::warn("the volume map was not updated: {}", error);
     }
-    const bool is_pending = map && has_pending_volume(*map);
-    if (map) publish_map(std::move(*map));
-    std::unique_lock lock{mutex_};
-    stop_condition.wait_for(lock, stop_token,
-                            is_pending || !map_ ? kPendingPollInterval : kPollInterval,
-                            [] { return false; });
+    const bool is_pending = map && (has_pending_volume(*map) || !map->pending_parents.empty());
+    if (map) publish_map(std::move(*map), attachment_count);
+    lock.lock();
+    server_attached_.wait_for(lock, stop_token,
+                              is_pending || !is_map_current_ ? kPendingPollInterval : kPollInterval,
+                              [&] { return attachment_count_ != attachment_count; });
   }
 }
 
@@ -107,8 +116,34 @@ ClusterResult<> VolumeService::update_entries(VolumeMap& map) {
     check_active_volume(volume);
     advance_volume(volume);
   }
-  if (is_root_group()) map.parents = list_private_parents(*store_, map);
+  if (is_root_group()) {
+    update_parents(map);
+  } else if (map_) {
+    confirm_pending_parents(map, *map_, options_.group.name);
+  }
   return {};
+}
+
+void VolumeService::update_parents(VolumeMap& map) {
+  const std::string& root_group = options_.group.name;
+  // Before the store is read, so that a change that is made in between is in one of the two.
+  const auto removed_parents = replace_pending_parents(map, server_->list_parent_restrictions());
+  map.parents = list_private_parents(*store_, map);
+  for (const PendingParent& parent : map.pending_parents) {
+    if (!parent.confirmed_groups.empty() &&
+        list_unconfirmed_groups(map, parent, root_group).empty()) {
+      server_->confirm_parent_restriction(parent.id);
+    }
+  }
+  for (const PendingParent& parent : removed_parents) {
+    if (const auto groups = list_unconfirmed_groups(map, parent, root_group); !groups.empty()) {
+      spdlog::warn(
+          "the mode or owner of {} was not changed, because the groups [{}] with volumes below it "
+          "did not confirm the change; each needs a primary of version 0.5.0 or later that reaches "
+          "etcd",
+          parent.path, fmt::join(groups, ", "));
+    }
+  }
 }
 
 /// Takes this group's step of a volume's creation. The state advances only after the directory is
@@ -164,14 +199,15 @@ void VolumeService::check_active_volume(VolumeEntry& volume) {
   }
 }
 
-void VolumeService::publish_map(VolumeMap map) {
+void VolumeService::publish_map(VolumeMap map, uint64_t attachment_count) {
   const auto root = map.groups.find(options_.group.root_group);
   if (options_.on_root_addresses && root != map.groups.end() &&
       !root->second.nfs_addresses.empty()) {
     std::exchange(options_.on_root_addresses, nullptr)(root->second.nfs_addresses);
   }
   const std::scoped_lock lock{mutex_};
-  if (map == map_) return;
+  const bool is_current = attachment_count == attachment_count_;
+  if (std::exchange(is_map_current_, is_current) == is_current && map == map_) return;
   map_ = std::move(map);
   apply_map();
 }
@@ -188,9 +224,10 @@ void VolumeService::apply_map() {
   server_->set_remote_volumes(is_root_group() ? list_remote_volumes(*map_, options_.group.name)
                                               : std::vector<RemoteVolume>{},
                               local_paths);
-  std::map<std::vector<std::string>, FileSecurity> parents;
-  for (const auto& [path, security] : map_->parents) parents[split_volume_path(path)] = security;
-  if (!is_root_group()) server_->set_volume_parents(parents);
+  if (!is_root_group()) {
+    server_->set_volume_parents(is_map_current_ ? std::optional{list_enforced_parents(*map_)}
+                                                : std::nullopt);
+  }
   server_->set_holds_namespace_root(is_root_group());
   fences_.apply_map(*map_);
   is_map_applied_ = true;

@@ -50,7 +50,9 @@ class VolumeService {
   void advance_volume(VolumeEntry& volume);
   void check_active_volume(VolumeEntry& volume);
   void record_directory_change();
-  void publish_map(VolumeMap map);
+  void update_parents(VolumeMap& map);
+  /// `attachment_count` is from before `map` was read.
+  void publish_map(VolumeMap map, uint64_t attachment_count);
   void apply_map();
   [[nodiscard]] bool is_root_group() const {
     return options_.group.name == options_.group.root_group;
@@ -66,6 +68,11 @@ class VolumeService {
   Store* store_ = nullptr;
   TimePoint visibility_time_;  // From then on, every client sees the directories created so far.
   std::optional<VolumeMap> map_;
+  uint64_t attachment_count_ = 0;
+  /// `map_` was read after the server was attached, so it has all that an earlier primary
+  /// confirmed.
+  bool is_map_current_ = false;
+  std::condition_variable_any server_attached_;
   /// The position that must be durable before a volume's state advances.
   LogPosition creation_position_{};
   /// By path: the stored volume IDs of the directories that wait for that position.

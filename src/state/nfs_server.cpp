@@ -5,6 +5,7 @@
 #include "state/delegation/recalls.h"
 #include "state/linux_compat/lock_users.h"
 #include "state/model/file_waits.h"
+#include "state/mutation/audit_records.h"
 #include "state/operations/compound_runner.h"
 #include "state/recovery/call_records.h"
 #include "state/recovery/grace.h"
@@ -35,6 +36,7 @@ NfsServer::NfsServer(Store& store, NfsServerOptions options, TimePoint now)
     : state_(std::make_unique<ServerState>(
           store, std::move(options),
           EventHandlers{run_deferred_work, check_file, prepare_revocation}, now)) {
+  recover_audit_records(*state_);
   start_grace(*state_);
   start_call_record_expiry(*state_);
 }
@@ -110,17 +112,27 @@ void NfsServer::set_remote_volumes(std::vector<RemoteVolume> volumes,
   }
 }
 
-void NfsServer::set_volume_parents(
-    const std::map<std::vector<std::string>, FileSecurity>& parents) {
-  absl::btree_map<FileId, FileSecurity> parents_by_id;
-  for (const auto& [path, security] : parents) {
+void NfsServer::set_volume_parents(const std::optional<VolumeParents>& parents) {
+  if (!parents) return state_->authorizer.set_volume_parents(std::nullopt);
+  Authorizer::ParentTable parents_by_id;
+  for (const auto& [path, security] : *parents) {
     FileId directory_id = kRootFileId;
     for (const std::string& name : path) {
       directory_id = state_->store.lookup_name(directory_id, name).value_or(0);
     }
-    parents_by_id[directory_id] = security;
+    parents_by_id.emplace(directory_id, security);
   }
   state_->authorizer.set_volume_parents(std::move(parents_by_id));
+}
+
+std::vector<ParentRestriction> NfsServer::list_parent_restrictions() {
+  const std::scoped_lock lock{state_->namespace_mutex};
+  return state_->parent_restrictions.list_restrictions(state_->get_lease_time());
+}
+
+void NfsServer::confirm_parent_restriction(uint64_t id) {
+  const std::scoped_lock lock{state_->namespace_mutex};
+  state_->parent_restrictions.confirm_restriction(id);
 }
 
 TimePoint NfsServer::expire_directory_caches() {

@@ -1,14 +1,15 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <string_view>
 #include <vector>
 
-#include "base/file_security.h"
 #include "base/time.h"
 #include "state/model/connection.h"
 #include "state/model/inspection.h"
+#include "state/model/parent_restriction_table.h"
 #include "state/model/server_options.h"
 #include "state/model/timer_queue.h"
 #include "storage/store.h"
@@ -16,6 +17,9 @@
 namespace rangefs {
 
 struct ServerState;
+
+/// By the names of a path.
+using VolumeParents = std::multimap<std::vector<std::string>, FileSecurity>;
 
 /// The NFSv4.1 and 4.2 protocol: RPC records and timer ticks in; records, and calls of the store,
 /// out. Owns no thread, socket or clock, and never blocks. Thread-safe.
@@ -48,8 +52,13 @@ class NfsServer {
   /// `local_paths` of this server's volumes, cannot be renamed.
   void set_remote_volumes(std::vector<RemoteVolume> volumes,
                           const std::vector<std::vector<std::string>>& local_paths = {});
-  /// Searching the directory at each path then also needs the permission of that FileSecurity.
-  void set_volume_parents(const std::map<std::vector<std::string>, FileSecurity>& parents);
+  /// Searching the directory at each path then also needs the permission of each FileSecurity.
+  /// Without `parents` they are unknown, and a search outside the volumes gets NFS4ERR_DELAY.
+  void set_volume_parents(const std::optional<VolumeParents>& parents);
+  /// The changes that wait until the groups below them enforce them. One leaves the list only when
+  /// the store has it, or when it will not be made.
+  [[nodiscard]] std::vector<ParentRestriction> list_parent_restrictions();
+  void confirm_parent_restriction(uint64_t id);
   /// False if another replica group holds the paths outside this server's volumes.
   void set_holds_namespace_root(bool holds_root) { holds_namespace_root_ = holds_root; }
   [[nodiscard]] bool holds_namespace_root() const { return holds_namespace_root_; }

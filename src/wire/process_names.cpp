@@ -39,4 +39,12 @@ ProcessDescription parse_client_owner(std::string_view owner) {
           .program = std::string{owner.substr(0, host_index)}};
 }
 
+bool has_owner_secret(std::string_view owner) {
+  constexpr size_t kMinDigitCount = 16;
+  std::string_view word = owner.substr(owner.rfind(' ') + 1);
+  word = word.substr(0, word.find('.'));
+  return parse_client_owner(owner).process_id != 0 && word.size() >= kMinDigitCount &&
+         word.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
 }  // namespace rangefs::nfs

@@ -25,5 +25,7 @@ std::string format_process_details(const ProcessDescription& process);
 /// For a lock owner or a machine name.
 ProcessDescription parse_process_name(std::string_view name);
 ProcessDescription parse_client_owner(std::string_view owner);
+/// Whether `owner` has the form of the library's, which ends in at least 64 secret random bits.
+bool has_owner_secret(std::string_view owner);
 
 }  // namespace rangefs::nfs

@@ -6,6 +6,7 @@
 #include <rangefs/client.h>
 
 #include <csignal>
+#include <future>
 
 #include "admin/admin_socket.h"
 #include "cli/group/local_group.h"
@@ -268,8 +269,19 @@ TEST_F(ClusterTest, ListedReferralsFollowNewAddressesAndRespectPrivateParents) {
           {.addresses = {"unix:" + (primary.data_directory / kAdminNfsSocketName).native()},
            .credentials = client::Credentials{}})
           .value();
-  ASSERT_TRUE(administrator->set_attributes(administrator->resolve_path("/parent")->handle,
-                                            {.mode = 0700}));
+  auto result = std::async([&] {
+    return administrator->set_attributes(administrator->resolve_path("/parent")->handle,
+                                         {.mode = 0700});
+  });
+  // `server` is in no group, so the test confirms the change in its place.
+  ASSERT_TRUE(wait_until([&] {
+    const auto map = map_client.update_map([](VolumeMap& map) {
+      for (PendingParent& pending : map.pending_parents) pending.confirmed_groups.insert("moved");
+      return ClusterResult<>{};
+    });
+    return map && !map->pending_parents.empty();
+  }));
+  ASSERT_TRUE(result.get());
   EXPECT_EQ(get_errno(connect_to_root()->resolve_path("/parent/moved").error()), EACCES);
 }
 

@@ -84,7 +84,15 @@ void TestClient::replace_connection() {
   connection_ = std::make_shared<RecordingConnection>();
   connection_->peer_identity = peer_identity;
   connection_->peer_address = peer_address;
+  connection_->access = access;
   for (SlotUse& slot : slots_) slot.xid = 0;
+}
+
+bool TestClient::is_denied(uint32_t xid) {
+  if (!has_reply(xid)) return false;
+  XdrReader reader{connection_->replies.at(xid)};
+  reader.read_value<MessagePrefix>();
+  return reader.read_value<ReplyHeader>().status == ReplyStatus::kDenied;
 }
 
 void TestClient::establish_session(uint32_t slot_count) {

@@ -72,6 +72,8 @@ class TestClient {
   /// Lets the store finish, then returns the reply. A missing reply fails the test.
   Reply get_reply(uint32_t xid);
   bool has_reply(uint32_t xid);
+  /// Whether the RPC layer has refused the call.
+  bool is_denied(uint32_t xid);
   template <typename... Args>
   Reply call_server(const Args&... args) {
     return get_reply(send_request(args...));
@@ -117,6 +119,7 @@ class TestClient {
   uint32_t uid;
   std::string peer_address;
   std::string peer_identity;
+  ClientAccess access;      ///< Of its next connection.
   bool is_library = false;  ///< Declares in EXCHANGE_ID that it writes through.
 
  private:

@@ -1,6 +1,7 @@
 #include "state/access/authorization.h"
 
 #include "state/access/access_events.h"
+#include "state/access/former_user.h"
 
 namespace rangefs {
 namespace {
@@ -34,7 +35,7 @@ AccessLevel get_path_level(const ClientAccess& access, const std::string& path) 
 
 /// The highest level over the file's links or, with a `name`, over that entry's paths. Nothing if
 /// the file has no path.
-std::optional<AccessLevel> find_link_level(const Store& store, const ClientAccess& access,
+std::optional<AccessLevel> find_link_level(const StoreReader& store, const ClientAccess& access,
                                            FileId file_id, std::string_view name = {}) {
   const AccessLevel root_level = get_root_level(access);
   if (root_level != kNone && access.subtrees.size() == 1) return root_level;
@@ -115,6 +116,11 @@ void remove_groups(Credentials& caller, const auto& is_allowed) {
                       caller.groups.end());
 }
 
+Credentials convert_identity(const UserIdentity& user) {
+  if (user.groups.empty()) return {.uid = user.uid, .gid = Credentials::kNoGroup};
+  return {user.uid, user.groups.front(), {user.groups.begin() + 1, user.groups.end()}};
+}
+
 /// Returns false if the caller claims a user that the connection's rule does not list.
 bool restrict_credentials(const ClientAccess& access, Credentials& caller) {
   if (access.local_user) {
@@ -135,10 +141,7 @@ void apply_client_rule(Compound& compound) {
   if (compound.is_user_refused) {
     caller = {};
   } else if (const auto& mapped = access.mapped_user) {
-    caller = {.uid = mapped->uid, .gid = Credentials::kNoGroup};
-    if (mapped->groups.empty()) return;
-    caller.gid = mapped->groups.front();
-    caller.groups.assign(mapped->groups.begin() + 1, mapped->groups.end());
+    caller = convert_identity(*mapped);
   } else if (access.squash_root.value_or(compound.get_server().options.squash_root)) {
     squash_root(caller);
   }
@@ -146,7 +149,7 @@ void apply_client_rule(Compound& compound) {
 
 }  // namespace
 
-bool authenticate_caller(Compound& compound, const AuthSys* credential) {
+bool authenticate_caller(Compound& compound, const AuthSys* credential, XdrReader arguments) {
   const ClientAccess& access = compound.connection->access;
   Credentials& caller = compound.caller;
   if (credential != nullptr) {
@@ -154,16 +157,22 @@ bool authenticate_caller(Compound& compound, const AuthSys* credential) {
     compound.principal_uid = credential->uid;
     compound.machine_name = credential->machine_name;
   }
-  if (!access.refusal.empty() || (access.local_user && access.local_user->uid != caller.uid)) {
+  const bool claims_other_user = access.local_user && access.local_user->uid != caller.uid;
+  if (!access.refusal.empty() ||
+      (claims_other_user && !is_claim_of_former_user(compound, arguments))) {
     record_refused_request(compound);
     return false;
   }
+  // The claim then only names the principal.
+  if (claims_other_user) caller = convert_identity(*access.local_user);
   apply_client_rule(compound);
   return true;
 }
 
 void set_caller_groups(Compound& compound, uint32_t gid, std::span<const uint32_t> groups) {
-  compound.caller = {compound.principal_uid, gid, {groups.begin(), groups.end()}};
+  const auto& local_user = compound.connection->access.local_user;
+  compound.caller = {
+      local_user ? local_user->uid : compound.principal_uid, gid, {groups.begin(), groups.end()}};
   apply_client_rule(compound);
 }
 
@@ -252,7 +261,8 @@ Status authorize_operation(Compound& compound, const nfs::RenameArgs& /*args*/) 
   return require_write_access_to_both(compound);
 }
 
-AccessLevel get_file_level(const Store& store, const ClientAccess& access, const FileState& file) {
+AccessLevel get_file_level(const StoreReader& store, const ClientAccess& access,
+                           const FileState& file) {
   const auto link_level = find_link_level(store, access, file.id);
   return link_level ? *link_level : get_orphan_level(access, file);
 }
@@ -273,7 +283,7 @@ StoreResult<std::vector<StoredEntry>> list_visible_entries(const Compound& compo
                                                            FileId directory_id, uint64_t cookie,
                                                            size_t max_count) {
   const ClientAccess& access = compound.connection->access;
-  const Store& store = compound.get_store();
+  const StoreReader& store = compound.get_store();
   if (get_root_level(access) != kNone) return store.list_directory(directory_id, cookie, max_count);
   const auto paths = store.list_paths(directory_id);
   const std::string path = directory_id == kRootFileId || paths.empty() ? "" : paths.back();

@@ -11,8 +11,9 @@
 namespace rangefs {
 
 /// Sets the compound's caller to the user as whom it runs. `credential` is null for AUTH_NONE.
-/// Returns false, and reports why, if the request must be refused.
-bool authenticate_caller(Compound& compound, const AuthSys* credential);
+/// `arguments` is at the COMPOUND4args. Returns false, and reports why, if the request must be
+/// refused.
+bool authenticate_caller(Compound& compound, const AuthSys* credential, XdrReader arguments);
 
 /// Replaces the groups that the caller claims, under the same rules as those of its credential.
 void set_caller_groups(Compound& compound, uint32_t gid, std::span<const uint32_t> groups);
@@ -54,7 +55,8 @@ Status authorize_operation(Compound& compound, const nfs::RenameArgs& args);
 
 /// The level that `access` gives on `file`. Without the namespace mutex, it can be too low during a
 /// rename. Requires the file's mutex.
-AccessLevel get_file_level(const Store& store, const ClientAccess& access, const FileState& file);
+AccessLevel get_file_level(const StoreReader& store, const ClientAccess& access,
+                           const FileState& file);
 
 /// Whether moving a directory can lower the level of a file below it. No path has a final slash.
 bool may_move_reduce_access(const ClientAccess& access, const std::string& old_path,

@@ -57,7 +57,7 @@ void review_moved_directory(ServerState& server, const std::string& old_path,
 }
 
 /// Without a final slash, so the root is "". Requires the namespace mutex.
-std::string get_directory_path(const Store& store, FileId directory_id) {
+std::string get_directory_path(const StoreReader& store, FileId directory_id) {
   const auto paths = store.list_paths(directory_id);
   return directory_id == kRootFileId || paths.empty() ? "" : paths.front();
 }

@@ -21,16 +21,24 @@ class Authorizer {
   [[nodiscard]] static nfs::Status check_access(const Credentials& caller, const FileSecurity& file,
                                                 AccessMask required);
 
-  /// Above a volume, the root group's copy of `directory` must permit the search too.
+  /// False only if everyone who may search a directory with `previous` may with `updated` too.
+  [[nodiscard]] static bool may_restrict_search(const FileSecurity& previous,
+                                                const FileSecurity& updated);
+
+  /// Above a volume, the root group's copy of `directory` must permit the search too. Fails with
+  /// kDelay while that is unknown.
   [[nodiscard]] nfs::Status check_search(const Credentials& caller,
                                          const FileMetadata& directory) const;
-  /// For each directory above a local volume: its security in the root group.
-  void set_volume_parents(absl::btree_map<FileId, FileSecurity> parents);
+  /// By directory above a local volume: its security in the root group, and any that it is about to
+  /// get there.
+  using ParentTable = absl::btree_multimap<FileId, FileSecurity>;
+  /// Without `parents`, they are unknown.
+  void set_volume_parents(std::optional<ParentTable> parents);
 
  private:
   mutable std::shared_mutex mutex_;
-  absl::btree_map<FileId, FileSecurity> volume_parents_;
-  std::atomic<bool> has_volume_parents_ = false;
+  std::optional<ParentTable> volume_parents_ = ParentTable{};
+  std::atomic<bool> has_volume_parents_ = false;  ///< Also true while they are unknown.
 };
 
 }  // namespace rangefs

@@ -31,6 +31,10 @@ nfs::Status check_time_permissions(const Credentials& caller, const FileMetadata
 /// Checks the requested ownership of a new file, and fills in its default owner, group and mode.
 nfs::Status authorize_creation(const Credentials& caller, const FileMetadata& directory,
                                NewFile& file);
+inline FileSecurity get_updated_security(const FileMetadata& file, const MetadataUpdate& update) {
+  return {update.mode.value_or(file.mode), update.uid.value_or(file.uid),
+          update.gid.value_or(file.gid)};
+}
 /// The mode that `file` must get before the caller modifies its data, if that differs.
 std::optional<uint32_t> get_mode_after_write(const Credentials& caller, const FileMetadata& file);
 

@@ -31,10 +31,7 @@ void apply_report(ServerState& server, FileState& file, const nfs::Attributes& r
   const bool is_modified =
       report.change != delegation.granted_change || report.size != stored->size;
   file.delegations.set_reported_size(is_modified ? std::optional{report.size} : std::nullopt);
-  if (!is_modified) return;
-  // Advances the change attribute too. Should that fail, the size is still reported.
-  static_cast<void>(
-      server.store.update_metadata(file.id, {.modify_time = server.store.get_current_time()}));
+  if (is_modified) server.advance_modify_time(file.id);
 }
 
 void handle_attribute_reply(EventContext& context, const Client& client, const Callback& callback,

@@ -314,7 +314,7 @@ void forget_extents(Compound& compound, FileState& file, ByteSpan span) {
   for (auto entry = find_extent(guard, span.offset);
        entry != guard.extents.end() && entry->first < span.end;) {
     compound.require_durable(
-        compound.get_store().erase_row<StalePageRow>({entry->second.record_id}));
+        compound.get_server().store.erase_row<StalePageRow>({entry->second.record_id}));
     --compound.get_server().guarded_extent_count;
     entry = guard.extents.erase(entry);
   }

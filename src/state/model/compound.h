@@ -88,8 +88,11 @@ struct Compound : std::enable_shared_from_this<Compound> {
   } progress;
 
   [[nodiscard]] ServerState& get_server() const { return context->server; }
-  [[nodiscard]] Store& get_store() const { return context->server.store; }
+  [[nodiscard]] StoreReader& get_store() const { return context->server.store; }
   [[nodiscard]] Client& get_client() const { return *session->client; }
+  [[nodiscard]] Principal get_principal() const {
+    return {principal_uid, connection->peer_identity};
+  }
   [[nodiscard]] bool has_write_deadline() const { return write_deadline != TimePoint::max(); }
   [[nodiscard]] bool is_past_write_deadline() const { return context->now >= write_deadline; }
   [[nodiscard]] bool is_speculative() const {

@@ -32,7 +32,7 @@ class LockedFile {
 /// The FileState of every file that has one. Thread-safe.
 class FileTable {
  public:
-  explicit FileTable(Store& store) : store_(store) {}
+  explicit FileTable(RecoveryStore& store) : store_(store) {}
 
   /// Creates the state if there is none.
   LockedFile lock_file(FileId file_id) { return find_and_lock(file_id, true); }
@@ -51,7 +51,7 @@ class FileTable {
   void remove_file(FileState& file);
   Shard& get_shard(FileId file_id) { return shards_[file_id % shards_.size()]; }
 
-  Store& store_;
+  RecoveryStore& store_;
   std::array<Shard, 509> shards_;
 };
 

@@ -208,6 +208,12 @@ struct FileChange {
   FileMetadata updated;
 };
 
+/// A FileChange as the store keeps it until the audit log is synced.
+struct AuditRecord {
+  uint64_t id = 0;
+  std::string line;
+};
+
 struct RefusedReclaim {
   ClientName client;
   FileId file_id = 0;
@@ -241,7 +247,15 @@ class ServerObserver {
   [[nodiscard]] virtual bool has_backlog() const { return false; }
   virtual void record_overdue_recall(const DelegationReport& /*delegation*/) {}
   virtual void record_refusal(AccessRefusal&& /*refusal*/) {}
-  virtual void record_file_change(FileChange&& /*change*/) {}
+  /// The line of the audit log for a change that is about to be made. Empty if none is kept.
+  virtual std::string format_file_change(uint64_t /*id*/, const FileChange& /*change*/) {
+    return {};
+  }
+  /// The change has been made. The observer erases the AuditEventRow once it has made it redundant.
+  virtual void record_file_change(AuditRecord&& /*record*/) {}
+  /// The same for the rows that a new server instance finds. Called from its constructor; may
+  /// block.
+  virtual void recover_file_changes(std::vector<AuditRecord>&& /*records*/) {}
   /// The client has asked for the private extensions of a release before kMinClientVersion.
   virtual void record_outdated_client(const ClientName& /*client*/) {}
   virtual void record_grace_end(Duration /*duration*/) {}

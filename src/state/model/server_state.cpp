@@ -16,7 +16,9 @@ ServerState::ServerState(Store& store, NfsServerOptions options, EventHandlers h
       last_tick_time(now),
       files(store),
       directory_caches(this->options.directory_cache_lease,
-                       std::bit_cast<uint64_t>(write_verifier)) {
+                       std::bit_cast<uint64_t>(write_verifier)),
+      parent_restrictions(std::bit_cast<uint64_t>(write_verifier)),
+      mutable_store_(store) {
   lifetime->server = this;
 }
 
@@ -24,6 +26,11 @@ void ServerState::raise_barrier(LogPosition position) {
   LogPosition current = barrier_position.load();
   while (current < position && !barrier_position.compare_exchange_weak(current, position)) {
   }
+}
+
+void ServerState::advance_modify_time(FileId file_id) {
+  static_cast<void>(
+      mutable_store_.update_metadata(file_id, {.modify_time = store.get_current_time()}));
 }
 
 std::function<void()> ServerState::make_store_callback(std::function<void(EventContext&)> action) {

@@ -13,11 +13,13 @@
 #include "state/model/directory_holdoff_table.h"
 #include "state/model/file_table.h"
 #include "state/model/kernel_client_records.h"
+#include "state/model/parent_restriction_table.h"
 #include "state/model/server_options.h"
 #include "state/model/statistics.h"
 
 namespace rangefs {
 
+class Mutation;
 struct ServerState;
 
 /// A returning client is fenced at the end of the grace period if it is in contact but has stopped
@@ -72,10 +74,13 @@ struct ServerState {
   }
   /// Makes every later reply wait until `position` is durable.
   void raise_barrier(LogPosition position);
+  /// For a change that a delegation's holder has made in its cache. Also advances `change`.
+  void advance_modify_time(FileId file_id);
   /// Wraps `action` for the store: it runs as an event, unless the server is gone by then.
   std::function<void()> make_store_callback(std::function<void(EventContext&)> action);
 
-  Store& store;
+  /// Changes no file: only `apply_mutation` gets the whole Store.
+  RecoveryStore& store;
   const NfsServerOptions options;
   const EventHandlers handlers;
   ServerObserver default_observer;
@@ -94,6 +99,7 @@ struct ServerState {
 
   alignas(64) std::atomic<uint32_t> next_callback_xid = 1;
   std::atomic<uint64_t> next_record_id = 1;
+  std::atomic<uint64_t> next_audit_id = 1;
   std::atomic<size_t> reserved_bytes = 0;
   std::atomic<size_t> guarded_extent_count = 0;
   /// Callbacks that offer whole files in exchange for ranges, since the last tick.
@@ -109,6 +115,7 @@ struct ServerState {
   // Guarded by `namespace_mutex`.
   DirectoryHoldoffTable directory_holdoffs;
   DirectoryCacheTable directory_caches;
+  ParentRestrictionTable parent_restrictions;
   std::vector<std::weak_ptr<Compound>> directory_waiters;  ///< For the answer to a recall.
 
   std::mutex restore_mutex;                    ///< Precedes a file's mutex.
@@ -140,6 +147,11 @@ struct ServerState {
   size_t recorded_client_count = 0;
   size_t unresolved_recovery_count = 0;
   LeaseTime grace_end{};
+
+ private:
+  friend Status apply_mutation(Mutation& mutation);
+
+  Store& mutable_store_;
 };
 
 struct RevokedClient {

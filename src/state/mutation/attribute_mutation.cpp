@@ -3,6 +3,7 @@
 #include "state/access/access_events.h"
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/directory_recalls.h"
+#include "state/arbitration/volume_parents.h"
 
 namespace rangefs {
 
@@ -22,6 +23,7 @@ Status AttributeMutation::wait_for_conflicts() {
   }
   RANGEFS_RETURN_IF_ERROR(wait_for_grace_and_recall(compound_, request_.file));
   if (metadata.type != FileType::kDirectory) return Status::kOk;
+  RANGEFS_RETURN_IF_ERROR(wait_for_volume_groups(compound_, metadata, update_));
   // A client that has cached a directory's entry checks its owner without a request.
   return wait_for_directory_leases(compound_,
                                    {metadata.file_id, update_.uid ? metadata.parent_id : 0},
@@ -31,12 +33,21 @@ Status AttributeMutation::wait_for_conflicts() {
 MutationEffects AttributeMutation::plan_effects() {
   MutationEffects effects = update_.size ? DataMutation::plan_effects() : MutationEffects{};
   effects.audit_events = describe_update(compound_, request_.metadata, update_);
+  effects.changed_file_id = request_.file.id;
   return effects;
 }
 
 NfsResult<LogPosition> AttributeMutation::change_store(Store& store) {
   return convert_result(
       store.update_metadata(request_.file.id, update_, compound_.get_call_record()));
+}
+
+void AttributeMutation::update_state() {
+  const FileMetadata& metadata = request_.metadata;
+  if (metadata.type == FileType::kDirectory &&
+      get_updated_security(metadata, update_) != get_security(metadata)) {
+    end_parent_restrictions(compound_.get_server(), metadata);
+  }
 }
 
 }  // namespace rangefs

@@ -24,6 +24,7 @@ class AttributeMutation final : public DataMutation {
   Status wait_for_conflicts() override;
   MutationEffects plan_effects() override;
   NfsResult<LogPosition> change_store(Store& store) override;
+  void update_state() override;
 
   MetadataUpdate update_;
   const bool has_client_time_;

@@ -19,7 +19,7 @@ WriteTimes merge_times(const FileMetadata& metadata, const WriteTimes& resent) {
 }
 
 /// The store is copy-on-write and so cannot reserve space. Fails if the holes would not fit now.
-Status check_available_space(Store& store, FileId file_id, ByteSpan span) {
+Status check_available_space(StoreReader& store, FileId file_id, ByteSpan span) {
   const uint64_t available_size = store.get_space_usage().available_bytes;
   uint64_t hole_size = span.end - span.offset;
   for (size_t count = 0; hole_size > available_size; ++count) {
@@ -152,6 +152,7 @@ Status OpenTruncation::wait_for_conflicts() {
 MutationEffects OpenTruncation::plan_effects() {
   MutationEffects effects = DataMutation::plan_effects();
   effects.audit_events = describe_update(compound_, request_.metadata, {.size = 0});
+  effects.changed_file_id = request_.file.id;
   return effects;
 }
 

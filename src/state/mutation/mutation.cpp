@@ -1,6 +1,7 @@
 #include "state/mutation/mutation.h"
 
 #include "state/linux_compat/kernel_client_guard.h"
+#include "state/mutation/audit_records.h"
 #include "state/session/change_reports.h"
 
 namespace rangefs {
@@ -14,18 +15,22 @@ Status apply_mutation(Mutation& mutation) {
   RANGEFS_RETURN_IF_ERROR(kernel_guard.check_change());
   RANGEFS_RETURN_IF_ERROR(mutation.wait_for_conflicts());
 
-  MutationEffects effects = mutation.plan_effects();
+  const MutationEffects effects = mutation.plan_effects();
   if (!effects.audit_events.empty() && server.observer.has_backlog()) return Status::kDelay;
   if (FileState* file = effects.written_file) {
     if (compound.has_write_deadline()) file->has_remotely_guarded_write = true;
     report_change(compound, *file, effects.may_resize);
     kernel_guard.record_write(*file, effects.written_range);
   }
-  RANGEFS_ASSIGN_OR_RETURN(position, mutation.change_store(server.store));
-  if (!effects.is_unstable) compound.require_durable(position);
-  for (FileChange& event : effects.audit_events) {
-    server.observer.record_file_change(std::move(event));
+  auto audit_records = put_audit_records(server, effects.changed_file_id, effects.audit_events);
+  const NfsResult<LogPosition> result = mutation.change_store(server.mutable_store_);
+  if (!result) {
+    erase_audit_records(server, audit_records);
+    return result.error();
   }
+  const LogPosition position = *result;
+  if (!effects.is_unstable) compound.require_durable(position);
+  for (AuditRecord& record : audit_records) server.observer.record_file_change(std::move(record));
   mutation.update_state();
   return Status::kOk;
 }

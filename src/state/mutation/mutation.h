@@ -17,6 +17,8 @@ struct MutationEffects {
   /// The reply does not wait until the change is durable.
   bool is_unstable = false;
   std::vector<FileChange> audit_events;
+  /// With `audit_events`: a file or directory whose change attribute the mutation advances.
+  FileId changed_file_id = 0;
 };
 
 /// One change that a request asks for. Only `apply_mutation` calls the steps, in the order of their

@@ -104,7 +104,8 @@ Status RemoveMutation::wait_for_other_conflicts() {
 MutationEffects RemoveMutation::plan_effects() {
   return {.audit_events = {{.kind = FileChange::Kind::kRemove,
                             .requester = describe_requester(compound_),
-                            .path = format_entry_path(compound_, entry_)}}};
+                            .path = format_entry_path(compound_, entry_)}},
+          .changed_file_id = entry_.directory.file_id};
 }
 
 NfsResult<LogPosition> RemoveMutation::change_store(Store& store) {
@@ -147,7 +148,8 @@ MutationEffects RenameMutation::plan_effects() {
                             .requester = describe_requester(compound_),
                             .path = format_entry_path(compound_, source_),
                             .new_path = format_entry_path(compound_, target_),
-                            .replaces_file = replaced_file_ != nullptr}}};
+                            .replaces_file = replaced_file_ != nullptr}},
+          .changed_file_id = target_.directory.file_id};
 }
 
 NfsResult<LogPosition> RenameMutation::change_store(Store& store) {

@@ -64,7 +64,7 @@ Status execute_operation(Compound& compound, const nfs::NVerifyArgs& args) {
 }
 
 Status execute_operation(Compound& compound, const nfs::SetAttrArgs& args) {
-  const Store& store = compound.get_store();
+  const StoreReader& store = compound.get_store();
   RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, args.attributes));
   // An empty update needs no permission, so it must not start a recall.
   if (!args.attributes.mask.has_any()) {

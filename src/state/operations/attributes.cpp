@@ -33,7 +33,7 @@ NfsResult<uint32_t> parse_owner(const std::string& text) {
   return id;
 }
 
-NfsResult<Timestamp> decode_time(const Store& store, const nfs::SetTime& time,
+NfsResult<Timestamp> decode_time(const StoreReader& store, const nfs::SetTime& time,
                                  RequestedUpdate& requested) {
   if (!time) return store.get_current_time();
   if (time->nanoseconds >= kNanosecondsPerSecond) return Failure{Status::kInval};
@@ -111,7 +111,7 @@ Status check_readable(const Bitmap& mask) {
 
 bool is_referral_request(const Bitmap& mask) { return mask.has(Attr::kFsLocations); }
 
-NfsResult<RequestedUpdate> decode_update(const Store& store,
+NfsResult<RequestedUpdate> decode_update(const StoreReader& store,
                                          const nfs::EncodedAttributes& encoded) {
   if (((encoded.mask & nfs::get_known_attributes()) - kWritable).has_any()) {
     return Failure{Status::kInval};

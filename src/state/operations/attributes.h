@@ -16,6 +16,7 @@ Status check_readable(const nfs::Bitmap& mask);
 /// Whether `mask` asks a referral only for what it has (RFC 8881 section 11.4.1).
 bool is_referral_request(const nfs::Bitmap& mask);
 
-NfsResult<RequestedUpdate> decode_update(const Store& store, const nfs::EncodedAttributes& encoded);
+NfsResult<RequestedUpdate> decode_update(const StoreReader& store,
+                                         const nfs::EncodedAttributes& encoded);
 
 }  // namespace rangefs

@@ -27,7 +27,7 @@ bool is_reclaim(const nfs::WantDelegationArgs& args) {
 /// A reply must not show an entry that a crash could undo: the repeated call that restores it would
 /// give it another filehandle.
 void require_durable_entries(Compound& compound, FileId directory_id) {
-  const Store& store = compound.get_store();
+  const StoreReader& store = compound.get_store();
   const auto directory = store.get_metadata(directory_id);
   if (directory && directory->change <= store.get_last_position()) {
     compound.require_durable(directory->change);
@@ -215,7 +215,7 @@ void finish_compound(EventContext& context, const std::shared_ptr<Compound>& com
 }
 
 /// Returns the reply header for `call`, and sets the caller's identity in `compound`.
-ReplyHeader authenticate_call(const CallHeader& call, Compound& compound) {
+ReplyHeader authenticate_call(const CallHeader& call, XdrReader arguments, Compound& compound) {
   if (call.rpc_version != kRpcVersion) {
     return {.status = ReplyStatus::kDenied,
             .reject_status = RejectStatus::kRpcMismatch,
@@ -226,8 +226,9 @@ ReplyHeader authenticate_call(const CallHeader& call, Compound& compound) {
   const bool is_anonymous = call.credential.flavor == AuthFlavor::kNone;
   const bool is_valid = is_anonymous || (call.credential.flavor == AuthFlavor::kSys &&
                                          XdrReader{call.credential.body}(credential));
-  if (!is_valid || (call.procedure != kNullProcedure &&
-                    !authenticate_caller(compound, is_anonymous ? nullptr : &credential))) {
+  if (!is_valid ||
+      (call.procedure != kNullProcedure &&
+       !authenticate_caller(compound, is_anonymous ? nullptr : &credential, arguments))) {
     return {.status = ReplyStatus::kDenied, .auth_status = AuthStatus::kBadCredential};
   }
   if (call.program != kNfsProgram) return {.accept_status = AcceptStatus::kProgramUnavailable};
@@ -253,7 +254,7 @@ void handle_call(EventContext& context, const std::shared_ptr<Connection>& conne
   const auto compound = std::make_shared<Compound>();
   compound->context = &context;
   compound->connection = connection;
-  ReplyHeader reply_header = authenticate_call(call, *compound);
+  ReplyHeader reply_header = authenticate_call(call, reader, *compound);
   if (!connection->access.refusal.empty() && call.procedure == kCompoundProcedure) {
     apply_refused_unlock(*compound, reader);
   }

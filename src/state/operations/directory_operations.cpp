@@ -70,7 +70,7 @@ Status execute_operation(Compound& compound, const nfs::CreateArgs& args) {
     }
     if (args.symlink_target.size() > kMaxSymlinkSize) return Status::kNameTooLong;
   }
-  const Store& store = compound.get_store();
+  const StoreReader& store = compound.get_store();
   RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, args.attributes));
   if (requested.update.size) return Status::kInval;
   const NewFile file{.type = nfs::convert_file_type<FileType>(args.type),
@@ -92,7 +92,7 @@ Status execute_operation(Compound& compound, const nfs::CreateArgs& args) {
 
 Status execute_operation(Compound& compound, const nfs::LinkArgs& args) {
   RANGEFS_RETURN_IF_ERROR(check_saved_file(compound));
-  const Store& store = compound.get_store();
+  const StoreReader& store = compound.get_store();
   const std::scoped_lock lock{compound.get_server().namespace_mutex};
   RANGEFS_ASSIGN_OR_RETURN(directory,
                            get_modified_directory(compound, compound.current, args.name));
@@ -153,13 +153,15 @@ Status execute_operation(Compound& compound, const nfs::ReadDirArgs& args) {
   if (compound.current.type != FileType::kDirectory) return Status::kNotDir;
   if (args.cookie == 1 || args.cookie == 2) return Status::kBadCookie;
   RANGEFS_RETURN_IF_ERROR(check_readable(args.mask));
-  const Store& store = compound.get_store();
+  const StoreReader& store = compound.get_store();
   RANGEFS_ASSIGN_OR_RETURN(directory, store.get_metadata(compound.current.file_id));
   RANGEFS_RETURN_IF_ERROR(
       Authorizer::check_access(compound.caller, get_security(directory), kMayRead));
   // Attributes include filehandles, which only search permission may reveal.
-  const bool may_search =
-      compound.get_server().authorizer.check_search(compound.caller, directory) == Status::kOk;
+  const Status search_status =
+      compound.get_server().authorizer.check_search(compound.caller, directory);
+  if (search_status == Status::kDelay) return search_status;
+  const bool may_search = search_status == Status::kOk;
   const nfs::Bitmap mask = may_search
                                ? args.mask
                                : args.mask & nfs::Bitmap{nfs::Attr::kType, nfs::Attr::kFileid,

@@ -40,7 +40,7 @@ Status write_data(Compound& compound, FileState& file, const FileMetadata& metad
 }  // namespace
 
 Status execute_operation(Compound& compound, const nfs::ReadArgs& args) {
-  Store& store = compound.get_store();
+  StoreReader& store = compound.get_store();
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
   RANGEFS_RETURN_IF_ERROR(
@@ -123,7 +123,7 @@ Status execute_operation(Compound& compound, const nfs::BeginResendArgs& args) {
     return Status::kInval;
   }
   RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, nfs::kShareWrite));
-  Store& store = compound.get_store();
+  StoreReader& store = compound.get_store();
   if (store.has_ancestor(change)) {
     compound.require_durable(store.get_last_position());
     return Status::kSame;

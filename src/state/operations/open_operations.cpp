@@ -39,7 +39,7 @@ uint64_t get_create_verifier(const Compound& compound, const nfs::CreateHow& cre
 
 NfsResult<OpenTarget> create_or_find_file(Compound& compound, const FileMetadata& directory,
                                           std::string_view name, const nfs::CreateHow& create) {
-  const Store& store = compound.get_store();
+  const StoreReader& store = compound.get_store();
   RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, create.attributes));
   const NewFile new_file{.metadata = requested.update,
                          .create_verifier = get_create_verifier(compound, create)};
@@ -77,7 +77,7 @@ NfsResult<OpenTarget> find_target(Compound& compound, const nfs::OpenArgs& args)
                       .is_created = is_created_by_call(compound)};
   RANGEFS_ASSIGN_OR_RETURN(directory,
                            get_parent_directory(compound, compound.current, args.claim.name));
-  const Store& store = compound.get_store();
+  const StoreReader& store = compound.get_store();
   if (!args.create) {
     RANGEFS_ASSIGN_OR_RETURN(file_id, store.lookup_name(directory.file_id, args.claim.name));
     return OpenTarget{.file_id = file_id,

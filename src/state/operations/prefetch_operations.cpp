@@ -11,7 +11,7 @@ namespace {
 
 /// Returns no data rather than delay the lock.
 std::string read_leased_record(Compound& compound, FileState& file, LockRange range) {
-  Store& store = compound.get_store();
+  StoreReader& store = compound.get_store();
   const auto state =
       find_state(compound, file, resolve_current_stateid(compound, nfs::kCurrentStateid));
   // A READ of such a file waits until its data is durable.

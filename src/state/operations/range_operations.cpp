@@ -46,7 +46,7 @@ Status execute_operation(Compound& compound, const nfs::RangeReturnArgs& args) {
 }
 
 Status execute_operation(Compound& compound, const nfs::ListChangesArgs& args) {
-  Store& store = compound.get_store();
+  StoreReader& store = compound.get_store();
   // Every write holds the file's mutex, so the change attribute and the ranges agree.
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   if (file->find_holder(compound.get_client()) == nullptr) return Status::kBadStateid;

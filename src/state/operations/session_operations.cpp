@@ -1,5 +1,6 @@
 // The operations that create, bind and destroy client IDs and sessions.
 
+#include "state/access/former_user.h"
 #include "state/arbitration/access_review.h"
 #include "state/linux_compat/lock_users.h"
 #include "state/operations/operations.h"
@@ -16,10 +17,6 @@ namespace {
 /// Below these sizes a channel cannot carry a SEQUENCE.
 constexpr uint32_t kMinRequestSize = 88;
 constexpr uint32_t kMinResponseSize = 80;
-
-Principal get_principal(const Compound& compound) {
-  return {compound.principal_uid, compound.connection->peer_identity};
-}
 
 // The functions below require the registry mutex.
 
@@ -56,7 +53,7 @@ std::shared_ptr<Client> create_client(Compound& compound, const nfs::ExchangeIdA
            !server.clients.emplace(client->name.client_id, client).second);
   client->serial = ++server.last_client_serial;
   client->verifier = args.verifier;
-  client->principal = get_principal(compound);
+  client->principal = compound.get_principal();
   const std::string host_key = make_host_key(*compound.connection);
   std::shared_ptr<HostUsage>& host_usage = server.host_usages[host_key];
   if (!host_usage) {
@@ -89,7 +86,7 @@ std::shared_ptr<Client> create_client(Compound& compound, const nfs::ExchangeIdA
 bool must_await_expiry(Compound& compound, const std::string& owner,
                        const nfs::Verifier& verifier) {
   ServerState& server = compound.get_server();
-  const Principal principal = get_principal(compound);
+  const Principal principal = compound.get_principal();
   const auto is_protected = [&](const ClientName& name, std::optional<nfs::Verifier> expected) {
     return expected && *expected != verifier &&
            (get_peer_host(name.address) != get_peer_host(compound.connection->peer_address) ||
@@ -126,7 +123,7 @@ NfsResult<std::shared_ptr<Client>> select_client(Compound& compound,
   std::shared_ptr<Client> confirmed =
       iterator == server.owners.end() ? nullptr : iterator->second.confirmed;
   if (confirmed && confirmed->is_revoked) confirmed = nullptr;
-  const bool is_same_principal = confirmed && confirmed->principal == get_principal(compound);
+  const bool is_same_principal = confirmed && confirmed->principal == compound.get_principal();
 
   if ((args.flags & nfs::kExchangeUpdateConfirmed) != 0) {
     if (!confirmed || is_fenced(*confirmed)) return Failure{Status::kNoEnt};
@@ -144,11 +141,11 @@ NfsResult<std::shared_ptr<Client>> select_client(Compound& compound,
     revoke_client(*compound.context, confirmed, RevocationReason::kClientRestarted);
   }
   const Client* fenced = iterator == server.owners.end() ? nullptr : iterator->second.fenced.get();
-  if (fenced != nullptr && !fenced->is_revoked && fenced->principal != get_principal(compound)) {
+  if (fenced != nullptr && !fenced->is_revoked && fenced->principal != compound.get_principal()) {
     return Failure{Status::kClidInUse};
   }
   // The limit never keeps a client from reclaiming.
-  if (!server.absent_clients.contains({std::string{args.owner}, get_principal(compound)})) {
+  if (!server.absent_clients.contains({std::string{args.owner}, compound.get_principal()})) {
     const Status status = check_owner_reservation(server, args.owner, compound.principal_uid);
     if (!is_same_principal && status != Status::kOk) return Failure{status};
     if (!reserve_client_entry(*compound.context, make_host_key(*compound.connection))) {
@@ -196,6 +193,7 @@ NfsResult<nfs::ChannelAttributes> negotiate_channel(const nfs::ChannelAttributes
 }  // namespace
 
 Status execute_operation(Compound& compound, const nfs::ExchangeIdArgs& args) {
+  RANGEFS_RETURN_IF_ERROR(check_principal_claim(compound));
   if (args.owner.size() > nfs::kMaxOwnerSize) return Status::kBadXdr;
   if (args.protection == nfs::StateProtection::kSsv) return Status::kEncrAlgUnsupp;
   const uint32_t valid_flags = nfs::kExchangeValidRequestFlags |
@@ -219,11 +217,12 @@ Status execute_operation(Compound& compound, const nfs::ExchangeIdArgs& args) {
 }
 
 Status execute_operation(Compound& compound, const nfs::CreateSessionArgs& args) {
+  RANGEFS_RETURN_IF_ERROR(check_principal_claim(compound));
   ServerState& server = compound.get_server();
   const std::scoped_lock registry_lock{server.registry_mutex};
   const auto client = find_client(compound, args.client_id);
   if (!client) return Status::kStaleClientid;
-  if (!client->is_confirmed && client->principal != get_principal(compound)) {
+  if (!client->is_confirmed && client->principal != compound.get_principal()) {
     return Status::kClidInUse;
   }
   if (args.sequence_id == client->create_sequence_id && client->cached_create_result) {

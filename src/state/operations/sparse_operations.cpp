@@ -30,7 +30,7 @@ Status execute_operation(Compound& compound, const nfs::DeallocateArgs& args) {
 
 Status execute_operation(Compound& compound, const nfs::SeekArgs& args) {
   if (args.content > nfs::DataContent::kHole) return Status::kInval;
-  Store& store = compound.get_store();
+  StoreReader& store = compound.get_store();
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
   RANGEFS_RETURN_IF_ERROR(admit_read(compound, *file, metadata, args.stateid));

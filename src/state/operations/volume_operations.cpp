@@ -15,7 +15,7 @@ constexpr size_t kMaxListSize = size_t{512} << 10;
 /// Whether a LOOKUP of each name on the path would succeed for every user of this connection, and
 /// end at the referral. The client skips those lookups.
 bool is_reachable_by_all(Compound& compound, const RemoteVolume& volume) {
-  const Store& store = compound.get_store();
+  const StoreReader& store = compound.get_store();
   StoreResult<FileMetadata> file = store.get_metadata(kRootFileId);
   for (const std::string& name : volume.path) {
     if (!file || !is_searchable_by_all(get_security(*file))) return false;

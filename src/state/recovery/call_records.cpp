@@ -65,7 +65,7 @@ void set_append_offset(Compound& compound, uint64_t offset) {
 
 Status reply_call_record(Compound& compound, const nfs::FindCallArgs& args) {
   if (is_predecessor_executing(compound.get_server(), compound.get_client())) return Status::kDelay;
-  Store& store = compound.get_store();
+  const RecoveryStore& store = compound.get_server().store;
   const auto record =
       store.find_row<CallRecord>({compute_record_id(compound.get_client(), args.slot_id)});
   if (!record || record->serial != args.serial) {

@@ -116,6 +116,16 @@ struct DowngradeRow {
   uint64_t last_offset = 0;
 };
 
+/// An event that the audit log may lack; see state/mutation/audit_records.h. The key is its ID.
+struct AuditEventRow {
+  static constexpr MetadataTable kTable{48};
+
+  /// While this file has this change attribute, the audited change has not taken effect.
+  FileId changed_file_id = 0;
+  uint64_t previous_change = 0;
+  std::string line;
+};
+
 // Only a store that version 0.3.0 served has the next three. See state/recovery/wildcard_records.h.
 
 /// The key is a record ID.
@@ -145,6 +155,6 @@ struct UndelegatedFileRow {
 using RecordRows =
     std::tuple<CallRecord, ClientRow, ClientFileRow, GraceRow, RestoreMarkRow, LastPathRow,
                StalePageRow, KernelClientRow, LockUsersRecordedRow, ImportedFenceRow, DowngradeRow,
-               WildcardRow, CoveredFileRow, UndelegatedFileRow>;
+               AuditEventRow, WildcardRow, CoveredFileRow, UndelegatedFileRow>;
 
 }  // namespace rangefs

@@ -2,7 +2,7 @@
 """A program on the server host that drops its privileges after connecting hangs after a restart.
 
 It also loses its lock, and gets no error. Requires root. With --control it keeps its user ID.
-With --require-lock an error does not suffice: it must keep its lock.
+With --require-lock an error does not suffice: it must keep its lock, and its write must succeed.
 """
 
 import signal
@@ -27,7 +27,12 @@ def check_reclaim(environment, is_control):
     write = holder.receive_reply(TIMEOUT_SECONDS)
     lock = environment.start_client("other").try_command("client.open('ledger').lock(timeout=1)")
     if "--require-lock" in sys.argv:
-        return bool(lock["error"]), "another client's lock conflicts", lock["error"] or "granted"
+        is_written = write is not None and not write["error"]
+        return (
+            bool(lock["error"]) and is_written,
+            "another client's lock conflicts, and the write succeeds",
+            f"{lock['error'] or 'granted'}; write: {write}",
+        )
     outcome = (
         f"no result in {TIMEOUT_SECONDS} s" if write is None else write["error"] or "succeeded"
     )

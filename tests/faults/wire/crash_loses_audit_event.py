@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A removal is acknowledged before its audit event is written, so a crash loses the event.
 
-A FIFO without a reader stands for a slow disk under audit.log. The control waits for the event.
+A FIFO without a reader stands for a slow disk under audit.log. The control waits for the event,
+which the restart must then not repeat.
 """
 
 import contextlib
@@ -31,8 +32,9 @@ def check_audit_log() -> tuple[bool, str, str]:
             audit_path.unlink()
         server.start()
         reply = server.connect_client().call([wire.PUTROOTFH, wire.build_lookup(b"ledger")])
-        is_removed, is_audited = reply.status != wire.Status.OK, has_event()
-        return is_audited or not is_removed, "an audited removal", f"{is_removed=} {is_audited=}"
+        is_removed = reply.status != wire.Status.OK
+        count = sum(event["event"] == "remove" for event in server.read_audit_events())
+        return count == is_removed, "one event for the removal", f"{is_removed=} {count=}"
 
 
 run_scenario(check_audit_log)

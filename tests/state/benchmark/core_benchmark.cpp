@@ -57,6 +57,14 @@ class CoreFixture {
     call_server(get_client(index), put_file, LockUArgs{.stateid = file.lock_stateid, .length = 1});
   }
 
+  void read_and_write_random_file() {
+    const size_t index = random_() % files_.size();
+    const BenchmarkFile& file = files_[index];
+    call_server(get_client(index), PutFhArgs{view_bytes(file.filehandle)},
+                ReadArgs{file.lock_stateid, 2, 1},
+                WriteArgs{.stateid = file.lock_stateid, .offset = 2, .data = "x"});
+  }
+
   void open_and_close_random_file() {
     const size_t index = random_() % files_.size();
     call_server(get_client(index + 1), PutFhArgs{view_bytes(files_[index].filehandle)},
@@ -156,6 +164,13 @@ void measure_lock_pair(benchmark::State& state) {
   while (state.KeepRunning()) fixture.lock_and_unlock_random_file();
 }
 BENCHMARK(measure_lock_pair)->Arg(1)->Arg(3000)->Iterations(1'000'000);
+
+/// Includes the store's work for a durable write, on a disk in memory.
+void measure_read_and_write(benchmark::State& state) {
+  CoreFixture fixture{static_cast<int>(state.range(0))};
+  while (state.KeepRunning()) fixture.read_and_write_random_file();
+}
+BENCHMARK(measure_read_and_write)->Arg(1)->Iterations(10'000);
 
 void measure_open_and_close(benchmark::State& state) {
   CoreFixture fixture{static_cast<int>(state.range(0))};

@@ -1,0 +1,53 @@
+#include "cluster/pending_parents.h"
+
+#include <algorithm>
+
+namespace rangefs {
+
+std::vector<PendingParent> replace_pending_parents(
+    VolumeMap& map, const std::vector<ParentRestriction>& restrictions) {
+  std::vector<PendingParent> previous = std::exchange(map.pending_parents, {});
+  for (const auto& [id, path, security] : restrictions) {
+    PendingParent& parent = map.pending_parents.emplace_back(PendingParent{id, path, security});
+    const auto published = std::ranges::find(previous, id, &PendingParent::id);
+    if (published == previous.end()) continue;
+    parent.confirmed_groups = published->confirmed_groups;
+    previous.erase(published);
+  }
+  return previous;
+}
+
+void confirm_pending_parents(VolumeMap& map, const VolumeMap& applied_map,
+                             const std::string& group) {
+  for (PendingParent& parent : map.pending_parents) {
+    if (std::ranges::count(applied_map.pending_parents, parent.id, &PendingParent::id) > 0) {
+      parent.confirmed_groups.insert(group);
+    }
+  }
+}
+
+std::set<std::string> list_unconfirmed_groups(const VolumeMap& map, const PendingParent& parent,
+                                              const std::string& root_group) {
+  const std::string prefix = parent.path == "/" ? "/" : parent.path + "/";
+  std::set<std::string> groups;
+  for (const VolumeEntry& volume : map.volumes) {
+    if (volume.state >= VolumeState::kLinking && volume.path.starts_with(prefix) &&
+        volume.group != root_group && !parent.confirmed_groups.contains(volume.group)) {
+      groups.insert(volume.group);
+    }
+  }
+  return groups;
+}
+
+VolumeParents list_enforced_parents(const VolumeMap& map) {
+  VolumeParents parents;
+  for (const auto& [path, security] : map.parents) {
+    parents.emplace(split_volume_path(path), security);
+  }
+  for (const PendingParent& parent : map.pending_parents) {
+    parents.emplace(split_volume_path(parent.path), parent.security);
+  }
+  return parents;
+}
+
+}  // namespace rangefs

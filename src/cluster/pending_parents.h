@@ -1,0 +1,27 @@
+#pragma once
+
+// Carries the root group's ParentRestrictions through the volume map to the groups below them, and
+// their confirmations back. Performs no I/O.
+
+#include "cluster/volume_map.h"
+#include "state/nfs_server.h"
+
+namespace rangefs {
+
+/// For the root group: makes `restrictions` the map's pending parents, and keeps the confirmations
+/// that they have. Returns the entries that this removes.
+std::vector<PendingParent> replace_pending_parents(
+    VolumeMap& map, const std::vector<ParentRestriction>& restrictions);
+
+/// For another group's primary, which enforces `applied_map`.
+void confirm_pending_parents(VolumeMap& map, const VolumeMap& applied_map,
+                             const std::string& group);
+
+/// The groups with a volume below `parent` that have yet to confirm it.
+std::set<std::string> list_unconfirmed_groups(const VolumeMap& map, const PendingParent& parent,
+                                              const std::string& root_group);
+
+/// What a group other than the root group enforces: the map's parents and its pending ones.
+VolumeParents list_enforced_parents(const VolumeMap& map);
+
+}  // namespace rangefs

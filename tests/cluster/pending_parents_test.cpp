@@ -1,0 +1,47 @@
+#include "cluster/pending_parents.h"
+
+#include <gmock/gmock.h>
+
+namespace rangefs {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+VolumeMap make_map() {
+  VolumeMap map;
+  for (const auto& [path, group] : {std::pair{"/clients/east", "east"},
+                                    {"/clients/local", "main"},
+                                    {"/clients-2/west", "west"}}) {
+    map.volumes.push_back({.path = path, .group = group, .state = VolumeState::kActive});
+  }
+  return map;
+}
+
+TEST(PendingParentsTest, OnlyTheOtherGroupsBelowTheDirectoryMustConfirm) {
+  EXPECT_THAT(list_unconfirmed_groups(make_map(), {.path = "/clients"}, "main"),
+              ElementsAre("east"));
+  EXPECT_THAT(list_unconfirmed_groups(make_map(), {.path = "/"}, "main"),
+              ElementsAre("east", "west"));
+}
+
+TEST(PendingParentsTest, AGroupConfirmsOnlyWhatItHasApplied) {
+  VolumeMap map = make_map();
+  replace_pending_parents(map, {{1, "/clients", {0700}}});
+  confirm_pending_parents(map, make_map(), "east");
+  EXPECT_THAT(map.pending_parents[0].confirmed_groups, IsEmpty());
+  confirm_pending_parents(map, VolumeMap{map}, "east");
+  EXPECT_THAT(list_unconfirmed_groups(map, map.pending_parents[0], "main"), IsEmpty());
+}
+
+TEST(PendingParentsTest, AConfirmationDoesNotCountForALaterRequest) {
+  VolumeMap map = make_map();
+  map.pending_parents = {{1, "/clients", {0700}, {"east"}}};
+  EXPECT_THAT(replace_pending_parents(map, {{1, "/clients", {0700}}}), IsEmpty());
+  EXPECT_THAT(map.pending_parents[0].confirmed_groups, ElementsAre("east"));
+  EXPECT_EQ(replace_pending_parents(map, {{2, "/clients", {0700}}}).size(), 1);
+  EXPECT_THAT(map.pending_parents[0].confirmed_groups, IsEmpty());
+}
+
+}  // namespace
+}  // namespace rangefs
