@@ -11,4 +11,5 @@ The probe does not replace the read. It waits for etcd's disk, so its timeouts w
 definite refusal counts.
 
 A reply that is older than the state that the member knew when it sent the request proves a restore. Comparing with the state at
-the reply would be wrong, because a heartbeat can overtake it.
+the reply would be wrong, because a heartbeat can overtake it. The first version left that check to the poll, and a test
+that restored etcd between two polls stopped the group. So the probe before a switchover reads the key too.

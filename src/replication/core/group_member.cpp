@@ -229,14 +229,15 @@ void GroupMember::receive_etcd_reply(const EtcdReply& reply, TimePoint now) {
   is_etcd_request_pending_ = false;
   etcd_reply_time_ = now;
   // A key that was deleted or restored from a backup allows no change, like an outage.
-  const std::optional<GroupState>& known = state_at_etcd_request_;
-  if (reply.is_available) {
-    has_etcd_lost_state_ =
-        known && reply.state != known && !(reply.state && is_later(*reply.state, *known));
-  }
+  if (reply.is_available) check_etcd_state(state_at_etcd_request_, reply.state);
   is_etcd_available_ = reply.is_available && !has_etcd_lost_state_ && (reply.state || !state_);
   is_state_confirmed_ |= is_etcd_available_;
   if (is_etcd_available_ && reply.state) adopt_state(*reply.state, now);
+}
+
+void GroupMember::check_etcd_state(const std::optional<GroupState>& known,
+                                   const std::optional<GroupState>& stored) {
+  has_etcd_lost_state_ = known && stored != known && !(stored && is_later(*stored, *known));
 }
 
 std::string GroupMember::describe_etcd_fault() const {

@@ -84,6 +84,9 @@ class GroupMember {
 
   void receive_heartbeat(const Heartbeat& heartbeat, TimePoint now);
   void receive_etcd_reply(const EtcdReply& reply, TimePoint now);
+  /// Takes the result of a read of etcd that began when `get_state` was `known`.
+  void check_etcd_state(const std::optional<GroupState>& known,
+                        const std::optional<GroupState>& stored);
   /// Why etcd answers reads but refuses writes, or empty once it accepts them.
   void set_etcd_write_refusal(std::string reason) { etcd_write_refusal_ = std::move(reason); }
   /// The driver records each interval of its timer here.

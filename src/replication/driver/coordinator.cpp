@@ -6,7 +6,6 @@
 #include <ctime>
 
 #include "base/periodic_thread.h"
-#include "replication/membership/group_state_client.h"
 
 namespace rangefs {
 namespace {
@@ -36,7 +35,7 @@ Coordinator::Coordinator(const GroupConfig& config, std::string name, const Repl
       name_(std::move(name)),
       disk_(disk),
       member_(make_member_options(config, name_, previous_lease), BootClock::now()),
-      etcd_probe_client_(config.etcd, config.timing.standby_timeout) {
+      etcd_probe_client_(config.etcd, config.get_state_key(), config.timing.standby_timeout) {
   const DiskState state = disk_.get_state();
   member_list_ = {false, state.store_id, state.tail.epoch, config_.list_nfs_addresses()};
 }
@@ -49,18 +48,24 @@ void Coordinator::start(PeerNetwork& network) {
   }
   timer_thread_ = std::jthread(std::bind_front(&Coordinator::run_timer_thread, this));
   etcd_probe_thread_ = start_periodic_thread([this] {
-    probe_etcd_writes();
+    probe_etcd();
     return 2 * config_.timing.lease;
   });
 }
 
-// A probe waits for etcd's disk, so its timeout is no sign of an outage.
-void Coordinator::probe_etcd_writes() {
+void Coordinator::probe_etcd() {
   const std::lock_guard lock(etcd_probe_mutex_);
-  const auto result = etcd_probe_client_.probe_write(config_.get_state_key());
-  if (!result && !EtcdClient::is_persistent_error(result.error())) return;
+  std::optional<GroupState> known;
+  update_member([&](GroupMember& member, TimePoint) { known = member.get_state(); });
+  const auto reply = etcd_probe_client_.execute_request({});
+  if (!reply) return;
+  const auto write = etcd_probe_client_.probe_write();
   update_member([&](GroupMember& member, TimePoint) {
-    member.set_etcd_write_refusal(result ? "" : result.error());
+    member.check_etcd_state(known, reply->state);
+    // The write waits for etcd's disk, so its timeout is no sign of a fault.
+    if (write || EtcdClient::is_persistent_error(write.error())) {
+      member.set_etcd_write_refusal(write ? "" : write.error());
+    }
   });
 }
 

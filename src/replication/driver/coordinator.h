@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "replication/membership/group_state_client.h"
 #include "replication/membership/replica_disk.h"
 #include "replication/transport/group_config.h"
 #include "replication/transport/peer_network.h"
@@ -59,8 +60,9 @@ class Coordinator {
   void receive_heartbeat(const Heartbeat& heartbeat);
   /// Member `name` has connected with a version below `kMinPeerProtocolVersion`.
   void record_unsupported_member(const std::string& name);
-  /// Tells the member whether etcd accepts writes. Blocks until etcd answers or times out.
-  void probe_etcd_writes();
+  /// Tells the member whether etcd has its state and accepts writes. Blocks until etcd answers or
+  /// times out.
+  void probe_etcd();
   /// The commit path: runs no timers.
   void record_acknowledgement(Epoch epoch, const Replica& replica, LogPosition position);
   /// Samples the packet loss of `channel`, the log stream to or from `member`, while it exists.
@@ -150,7 +152,7 @@ class Coordinator {
   TimePoint unavailability_log_time_;
 
   std::mutex etcd_probe_mutex_;  ///< Held during a request, unlike `mutex_`.
-  EtcdClient etcd_probe_client_;
+  GroupStateClient etcd_probe_client_;
 
   std::jthread timer_thread_;
   std::jthread etcd_probe_thread_;

@@ -299,7 +299,7 @@ tl::expected<void, std::string> ReplicaNode::hand_over(const std::string& succes
         fmt::format("{} is not the primary{}", name_,
                     role.primary.empty() ? "" : "; run this on " + role.primary));
   }
-  coordinator_->probe_etcd_writes();  // A release of the epoch cannot be undone.
+  coordinator_->probe_etcd();  // A release of the epoch cannot be undone.
   tl::expected<std::string, std::string> selected;
   coordinator_->update_member([&](GroupMember& member, TimePoint now) {
     selected = member.find_successor(successor, now);

@@ -15,6 +15,8 @@ class GroupStateClient {
       : etcd_(std::move(options), timeout), key_(std::move(key)) {}
 
   tl::expected<EtcdReply, std::string> execute_request(const EtcdRequest& request);
+  /// See `EtcdClient::probe_write`.
+  EtcdClient::Result<EtcdClient::Entry> probe_write() { return etcd_.probe_write(key_); }
 
  private:
   tl::expected<EtcdReply, std::string> record_entry(EtcdClient::Entry entry);
