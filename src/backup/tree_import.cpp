@@ -149,6 +149,8 @@ class TreeImporter {
                            "{} belongs to a replica group: copy the files through a mount",
                            options_.data_directory.native());
     }
+    // The new epoch hides a former membership, which `serve` must still find.
+    RANGEFS_RETURN_IF_ERROR(begin_membership_end(options_.data_directory));
     auto store =
         LogStore::open(options_.data_directory,
                        {.on_failure = [this](const IoError&) { signal_event(has_store_failed_); }});

@@ -5,7 +5,7 @@ All members lose power, and only c boots. It continues alone, and the etcd key i
 asks for that. Then a and b boot too. Both clients have all three addresses.
 --control also deletes the etcd key. With --from-release, 0.4.0 runs until the power loss. With
 --fixture VERSION the directories are of that release, and with --without-rules c has not yet saved
-replica-rules.json.
+replica-rules.json. With --import, an offline import precedes the start of c.
 """
 
 import sys
@@ -41,6 +41,9 @@ def run_test(group):
     if "--without-rules" in sys.argv:
         (group.directory / "c/replica-rules.json").unlink()
     (group.directory / "c/replica.json").unlink()
+    if "--import" in sys.argv:
+        (group.directory / "source").mkdir()
+        group.check_command("c", "import", group.directory / "source")
     if IS_CONTROL:
         group.delete_etcd_key()
     group.start_members("c", is_single_server=True)
