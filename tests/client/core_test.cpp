@@ -213,6 +213,19 @@ TEST_F(CoreTest, OutcomeOfACancelledLockIsKnownOnceTheServerHasConfirmedIt) {
   EXPECT_TRUE(other.lock(make_try_lock(get_record(1))));
 }
 
+TEST_F(CoreTest, ExchangeIdHasTheImplementationDomainThatLinuxRequires) {
+  ClientCore core{{.client_owner = "second client", .machine_name = "host"}, *this};
+  start_connection(core);
+  XdrReader reader{std::string_view{output_}.substr(kRecordMarkerSize)};
+  MessagePrefix prefix;
+  CallHeader call;
+  nfs::CompoundHeader compound;
+  nfs::Op operation{};
+  nfs::ExchangeIdArgs args;
+  ASSERT_TRUE(reader(prefix, call, compound, operation, args));
+  EXPECT_FALSE(args.implementation.value().domain.empty());
+}
+
 TEST_F(CoreTest, RefusesAServerWithAnEarlierVersionOfTheExtensions) {
   ClientCore core{{.client_owner = "second client", .machine_name = "host"}, *this};
   start_connection(core);

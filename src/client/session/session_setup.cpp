@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 using nfs::Attr;
 using nfs::Status;
 
+/// Linux's server rejects an empty nii_domain. RFC 2606 reserves this top-level domain.
+constexpr const char* kImplementationDomain = "rangefs.invalid";
 constexpr Duration kSetupRetryDelay = 50ms;
 constexpr Duration kOtherStoreRetryDelay = 500ms;
 constexpr uint32_t kMaxOperationCount = 1024;
@@ -150,7 +152,8 @@ void Session::start_setup() {
           .verifier = std::bit_cast<nfs::Verifier>(verifier_),
           .owner = context_.options.client_owner,
           .flags = nfs::kExchangeSupportsReferrals | nfs::kExchangeUseNonPnfs,
-          .implementation = nfs::ImplementationId{.name = RANGEFS_NAME_AND_VERSION}},
+          .implementation = nfs::ImplementationId{.domain = kImplementationDomain,
+                                                  .name = RANGEFS_NAME_AND_VERSION}},
       &Session::handle_exchange_reply);
 }
 
