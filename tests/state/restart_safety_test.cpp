@@ -80,6 +80,19 @@ TEST_F(RestartSafetyTest, CallIsNotReportedMissingWhileItCanStillExecute) {
   EXPECT_EQ(holder.call_server(PutRootFhArgs{}, LookupArgs{"ledger"}).status, Status::kOk);
 }
 
+TEST_F(RestartSafetyTest, CallRecordsExpireByTheirAgeAndNotByTheWallClock) {
+  // The wall clock is a year ahead of both records.
+  const int64_t newest_seconds = store->get_current_time().seconds - 365 * 24 * 3600;
+  store->put_row({1}, CallRecord{.record_id = 1, .time_seconds = newest_seconds});
+  store->put_row(
+      {2}, CallRecord{.record_id = 2, .time_seconds = newest_seconds - kCallRecordLifetimeSeconds});
+  add_client("client").open_file("ledger");  // Makes the rows durable.
+  restart_server();
+  advance_time(std::chrono::minutes{11});
+  EXPECT_TRUE(store->find_row<CallRecord>({1}));
+  EXPECT_FALSE(store->find_row<CallRecord>({2}));
+}
+
 TEST_F(RestartSafetyTest, OnlyAReclaimingWriterChoosesTheTimesOfItsWrites) {
   TestClient& client = add_client("client");
   const OpenFile written = client.open_file("written");

@@ -88,6 +88,8 @@ struct ServerState {
   const std::array<uint8_t, 16> store_id;
   const nfs::Verifier write_verifier;
   const std::shared_ptr<ServerLifetime> lifetime;
+  /// The time of a call record at lease time 0. Constant once the server serves.
+  int64_t call_record_start_seconds = 0;
 
   alignas(64) std::atomic<LeaseTime> lease_time{};
   /// A revocation is durable before any conflicting grant is reported (RFC 8881 section 8.4.3).

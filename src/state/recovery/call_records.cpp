@@ -40,10 +40,16 @@ bool is_predecessor_executing(ServerState& server, const Client& client) {
   return record->second.fenced->executing_count > 0;
 }
 
+/// Continues from the newest stored record, and never runs faster than real time. A step of the
+/// wall clock would expire a record whose client can still ask for it.
+int64_t get_record_time_seconds(const ServerState& server) {
+  return server.call_record_start_seconds + server.get_lease_time() / 1s;
+}
+
 void expire_call_records(EventContext& context) {
   ServerState& server = context.server;
   const size_t count = server.store.erase_call_records_before(
-      server.store.get_current_time().seconds - nfs::kCallRecordLifetimeSeconds, kExpiryBatchSize);
+      get_record_time_seconds(server) - nfs::kCallRecordLifetimeSeconds, kExpiryBatchSize);
   server.timers.add_timer(
       server.get_lease_time() + (count == kExpiryBatchSize ? 1s : kExpiryInterval),
       expire_call_records);
@@ -56,7 +62,7 @@ void tag_call(Compound& compound, uint64_t serial) {
   note_slot(client, compound.call.slot_id);
   compound.call_record = {.record_id = compute_record_id(client, compound.call.slot_id),
                           .serial = serial,
-                          .time_seconds = compound.get_store().get_current_time().seconds};
+                          .time_seconds = get_record_time_seconds(compound.get_server())};
 }
 
 void set_append_offset(Compound& compound, uint64_t offset) {
@@ -97,6 +103,10 @@ void erase_call_records(ServerState& server, const Client& client) {
 }
 
 void start_call_record_expiry(ServerState& server) {
+  for (const auto& [key, record] : server.store.list_rows<CallRecord>()) {
+    server.call_record_start_seconds =
+        std::max(server.call_record_start_seconds, record.time_seconds);
+  }
   server.timers.add_timer(kExpiryInterval, expire_call_records);
 }
 
