@@ -328,15 +328,8 @@ IoResult<> BackupFile::visit_ranges(const FileIdSet* file_ids, RangeVisitor visi
 
 IoResult<> BackupFile::skip_contents() {
   if (!header_) {
-    const IoResult<> read = visit_chunks([&](const OperationChunk& chunk, std::string_view) {
-      return visit_operations(chunk.operations, [&](const Operation& operation) {
-        if (operation.kind != OperationKind::kPutRow) return IoResult<>{};
-        if (const auto file = decode_file_row(operation.key, operation.bytes)) {
-          last_change_time_ = std::max(last_change_time_, file->change_time);
-        }
-        return IoResult<>{};
-      });
-    });
+    const IoResult<> read =
+        visit_chunks([](const OperationChunk&, std::string_view) { return IoResult<>{}; });
     return !read && read.error().kind == IoErrorKind::kInvalid ? read : IoResult<>{};
   }
   const bool has_unread_payload = frame_count_ > 1;

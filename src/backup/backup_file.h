@@ -40,9 +40,9 @@ class BackupFile {
   /// Precondition: `is_regular_file()`.
   [[nodiscard]] bool has_complete_end() const;
 
-  /// In format version 1, the time of its last change to a file, once `skip_contents` has read it.
+  /// 0 in format version 1.
   [[nodiscard]] Timestamp get_create_time() const {
-    return header_ ? header_->create_time : last_change_time_;
+    return header_.value_or(BackupHeader{}).create_time;
   }
   /// The error for the first damaged frame that has been read.
   [[nodiscard]] const IoResult<>& get_data_status() const { return data_status_; }
@@ -110,7 +110,6 @@ class BackupFile {
   absl::btree_map<FileId, uint64_t> file_sizes_;  ///< Of the regular files.
   std::optional<LogPosition> epoch_start_;
   std::vector<EpochId> epoch_ids_;
-  Timestamp last_change_time_;
   IoResult<> data_status_;
 };
 

@@ -76,7 +76,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
       if (!has_space_for_chunk()) discard_unreferenced_blocks();
       // The checkpoint is exact at its own position, whether or not the log is intact.
       if (state_->header.phase == Phase::kComplete && replays_log) {
-        const IoResult<> replayed = replay_into_state(*state_, kCurrentPosition);
+        IoResult<> replayed = replay_into_state(*state_, kCurrentPosition);
         if (!replayed && replayed.error().kind == IoErrorKind::kNoSpace) return load_state(false);
         if (!replayed && replayed.error().kind == IoErrorKind::kInvalid) return replayed;
         is_log_intact_ = replayed.has_value();
