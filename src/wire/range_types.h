@@ -85,7 +85,7 @@ struct CallbackRecallRangeArgs {
   static constexpr CallbackOp kOp = CallbackOp::kRecallRange;
   std::string_view filehandle;
   uint32_t foreign_access_count = 0;  ///< As in RangeGetResult.
-  bool is_file_available = false;     ///< A WANT_DELEGATION after the return should succeed.
+  uint32_t reserved = 0;
   std::vector<ByteRange> ranges;
 };
 

@@ -96,10 +96,7 @@ class RangeReturnRequest final : public DelegationRequest {
   /// A range that is recalled later waits for the next return: the commit that precedes this one
   /// does not cover the writes that are made in that range, or under its locks, meanwhile.
   RangeReturnRequest(CoreState& core, FileState& file)
-      : DelegationRequest(core, file),
-        ranges_(std::exchange(file.ranges.recalled, {})),
-        wants_file_(std::exchange(file.ranges.is_file_available, false) &&
-                    file.delegation.is_wanted()) {}
+      : DelegationRequest(core, file), ranges_(std::exchange(file.ranges.recalled, {})) {}
 
  private:
   void begin_return() override { transfer_.select_locks(*file_, ranges_); }
@@ -111,7 +108,6 @@ class RangeReturnRequest final : public DelegationRequest {
     lists_changes_ = !may_have_executed && file_->ranges.returned_bytes.has_ranges();
     if (lists_changes_) request_changes(core_, *file_, builder);
     builder.add_operations(nfs::RangeReturnArgs{core_.next_serial++, encode_ranges(ranges_)});
-    if (wants_file_) request_delegation(core_, *file_, builder);
   }
 
   void handle_results(Reply& reply) override {
@@ -125,11 +121,9 @@ class RangeReturnRequest final : public DelegationRequest {
     }
     core_.statistics.transferred_lock_count += transfer_.get_lock_count();
     finish();
-    if (wants_file_) handle_delegation_result(core_, *file_, reply);
   }
 
   std::vector<LockRange> ranges_;
-  bool wants_file_;
   LockTransfer transfer_;
   bool is_return_encoded_ = false;
   bool lists_changes_ = false;
@@ -208,11 +202,10 @@ nfs::CallbackRecallRangeResult recall_ranges(CoreState& core,
   if (file->delegation.is_busy()) ++core.statistics.range_race_count;
   core.schedule_advance(*file);
   state.credit.settle(get_use_count(*file), args.foreign_access_count);
-  state.is_file_available = state.is_file_available || args.is_file_available;
 
-  bool needs_request = is_range_change_pending(*file) || args.is_file_available ||
-                       has_unstable_writes(core) || file->submitted_release_count > 0;
-  if (args.is_file_available || should_return_ranges(*file)) {
+  bool needs_request = is_range_change_pending(*file) || has_unstable_writes(core) ||
+                       file->submitted_release_count > 0;
+  if (should_return_ranges(*file)) {
     needs_request = needs_request || file->locks.take_contents().delegated.has_ranges();
     return_all_ranges(core, *file);
   }
@@ -252,7 +245,7 @@ void forget_ranges(FileState& file) {
     file.locks.take_contents().delegated.remove_range({});
   file.ranges.recalled.clear();
   file.ranges.returned_bytes = {};
-  file.ranges.is_file_available = file.ranges.is_upgrade_offered = false;
+  file.ranges.is_upgrade_offered = false;
 }
 
 }  // namespace rangefs::client

@@ -58,7 +58,6 @@ struct RangeState {
   /// Given up locally, and not yet in a RANGE_RETURN.
   std::vector<LockRange> recalled;
   DelegatedBytes returned_bytes;    ///< What the client had before it gave up all of its ranges.
-  bool is_file_available = false;   ///< The server has recalled the ranges to offer the file.
   bool is_upgrade_offered = false;  ///< By CB_OFFER_FILE.
 
   TimerQueue::Key idle_timer;

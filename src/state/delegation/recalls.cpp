@@ -91,7 +91,7 @@ void send_recall(ServerState& server, FileState& file, const Delegation& delegat
   if (delegation.kind == DelegationKind::kRanges || is_added_range) {
     set_arguments(nfs::CallbackRecallRangeArgs{
         filehandle, file.take_foreign_access_count(*delegation.holder, delegation.extent_kind),
-        false, std::move(ranges)});
+        /*reserved=*/0, std::move(ranges)});
   } else if (hands_over_in_reply(delegation)) {
     const auto metadata = server.store.get_metadata(file.id);
     set_arguments(nfs::CallbackHandOverArgs{filehandle, stateid, metadata ? metadata->change : 0,
