@@ -89,8 +89,8 @@ bool SizeRefresher::refresh_size(Inode& inode, pid_t opener_id, bool* is_deferre
 
 bool SizeRefresher::refresh_through_any_process(ino_t inode_number) const {
   return std::ranges::any_of(list_process_ids(), [&](pid_t process_id) {
-    return std::ranges::count(list_descriptors(process_id, device_), inode_number,
-                              &OpenDescriptor::inode_number) > 0 &&
+    return std::ranges::count(list_open_files(process_id), FileIdentity{device_, inode_number}) >
+               0 &&
            refresh_file_size(process_id, inode_number);
   });
 }

@@ -19,22 +19,16 @@ namespace fs = std::filesystem;
 /// Whether the process has a descriptor, a mapping, or its working or root directory on `device`,
 /// and one of `inode_numbers` unless that is empty.
 bool uses_file(pid_t process_id, dev_t device, const std::set<ino_t>& inode_numbers) {
-  const auto matches = [&](dev_t file_device, ino_t inode_number) {
-    return file_device == device && (inode_numbers.empty() || inode_numbers.contains(inode_number));
+  const auto matches = [&](const FileIdentity& file) {
+    return file.device == device &&
+           (inode_numbers.empty() || inode_numbers.contains(file.inode_number));
   };
   const fs::path directory = fmt::format("/proc/{}", process_id);
-  std::vector links{directory / "cwd", directory / "root"};
-  std::error_code error;
-  for (fs::directory_iterator entry{directory / "fd", error}, end; entry != end;
-       entry.increment(error)) {
-    links.push_back(entry->path());
+  std::vector<FileIdentity> files = list_open_files(process_id);
+  for (const char* name : {"cwd", "root"}) {
+    if (const auto file = read_file_identity((directory / name).c_str())) files.push_back(*file);
   }
-  if (std::ranges::any_of(links, [&](const fs::path& link) {
-        const auto file = read_file_identity(link.c_str());
-        return file && matches(file->device, file->inode_number);
-      })) {
-    return true;
-  }
+  if (std::ranges::any_of(files, matches)) return true;
   std::ifstream mappings{directory / "maps"};
   for (std::string line; std::getline(mappings, line);) {
     unsigned major_number = 0;
@@ -42,7 +36,7 @@ bool uses_file(pid_t process_id, dev_t device, const std::set<ino_t>& inode_numb
     ino_t inode_number = 0;
     if (std::sscanf(line.c_str(), "%*s %*s %*s %x:%x %lu", &major_number, &minor_number,
                     &inode_number) == 3 &&
-        matches(makedev(major_number, minor_number), inode_number)) {
+        matches({makedev(major_number, minor_number), inode_number})) {
       return true;
     }
   }

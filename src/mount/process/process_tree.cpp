@@ -3,14 +3,11 @@
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <linux/kcmp.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <filesystem>
-#include <set>
 
 #include "base/process_status.h"
 #include "mount/process/thread_status.h"
@@ -64,29 +61,14 @@ std::vector<pid_t> list_process_ids() {
   return process_ids;
 }
 
-std::vector<OpenDescriptor> list_descriptors(pid_t thread_id, dev_t device) {
-  constexpr mode_t kReadWriteMode = S_IRUSR | S_IWUSR;
-  using Description = std::pair<ino_t, int>;  // The inode number, and a descriptor.
-  const auto is_less = [thread_id](const Description& left, const Description& right) {
-    if (left.first != right.first) return left.first < right.first;
-    return syscall(SYS_kcmp, thread_id, thread_id, KCMP_FILE, left.second, right.second) == 1;
-  };
-  std::set<Description, decltype(is_less)> descriptions{is_less};
-  std::vector<OpenDescriptor> descriptors;
+std::vector<FileIdentity> list_open_files(pid_t thread_id) {
+  std::vector<FileIdentity> files;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
        entry != end; entry.increment(error)) {
-    const auto status = read_cached_status(entry->path().c_str());
-    // The mode of the link shows the descriptor's access.
-    struct stat link {};
-    if (status && get_device_number(*status) == device && S_ISREG(status->stx_mode) &&
-        lstat(entry->path().c_str(), &link) == 0 &&
-        descriptions.emplace(status->stx_ino, std::stoi(entry->path().filename())).second) {
-      descriptors.push_back({status->stx_ino, (link.st_mode & kReadWriteMode) == kReadWriteMode,
-                             std::stoi(entry->path().filename())});
-    }
+    if (const auto file = read_file_identity(entry->path().c_str())) files.push_back(*file);
   }
-  return descriptors;
+  return files;
 }
 
 std::optional<FileIdentity> read_file_identity(const char* path) {

@@ -26,20 +26,15 @@ struct ProcessNode {
 [[nodiscard]] std::vector<ProcessNode> list_ancestry(const ProcessNode& process);
 [[nodiscard]] std::vector<pid_t> list_process_ids();
 
-struct OpenDescriptor {
-  ino_t inode_number = 0;
-  bool is_read_write = false;
-  int number = -1;
-};
-
-/// The thread's descriptors of regular files on `device`, one for each open file description. Sends
-/// no request to a file system, but can wait for an execve of that process.
-[[nodiscard]] std::vector<OpenDescriptor> list_descriptors(pid_t thread_id, dev_t device);
-
 struct FileIdentity {
   dev_t device = 0;
   ino_t inode_number = 0;
+  bool operator==(const FileIdentity&) const = default;
 };
+
+/// The file of each of the thread's descriptors. Sends no request to a file system, but can wait
+/// for an execve of that process.
+[[nodiscard]] std::vector<FileIdentity> list_open_files(pid_t thread_id);
 
 /// These send no request to the file system of `path`.
 [[nodiscard]] std::optional<FileIdentity> read_file_identity(const char* path);
