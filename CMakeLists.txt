@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(rangefs VERSION 0.4.0 LANGUAGES C CXX)
+project(rangefs VERSION 0.5.0 LANGUAGES C CXX)
 
 option(RANGEFS_BUILD_PROGRAMS "Build the server and the tools, not only the client library"
        ${PROJECT_IS_TOP_LEVEL})

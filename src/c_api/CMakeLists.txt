@@ -4,7 +4,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(rangefs_shared SHARED ${sources})
 add_library(rangefs::rangefs ALIAS rangefs_shared)
 set_target_properties(rangefs_shared PROPERTIES
-                      OUTPUT_NAME rangefs EXPORT_NAME rangefs SOVERSION 1 VERSION 1.2.0
+                      OUTPUT_NAME rangefs EXPORT_NAME rangefs SOVERSION 1 VERSION 1.3.0
                       LINK_DEPENDS ${CMAKE_CURRENT_BINARY_DIR}/exports.map)
 target_compile_definitions(rangefs_shared PRIVATE RANGEFS_VERSION="${PROJECT_VERSION}")
 target_include_directories(rangefs_shared PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
