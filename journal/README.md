@@ -39,6 +39,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [C API and Python package](design/client/language-bindings.md)
 - [36,000 clients that start within 3 s](design/client/mass-start.md)
 - [One path for the library's mutations](design/client/mutation-tokens.md)
+- [The library supports servers from 0.4.0 on](design/client/oldest-supported-server.md)
 - [Scans, and jobs that visit many small files](design/client/scan-windows.md)
 - [One barrier between a lock and the writes that it guards](design/client/write-barrier.md)
 
@@ -62,6 +63,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [Waking the mount's callers](design/mount/mount-wakeups.md)
 - [Names that another client changes meanwhile](design/mount/name-races.md)
 - [Opening a file with its lookup](design/mount/open-with-lookup.md)
+- [One set of possible sizes, and a barrier after each refresh (3.10, 14.1)](design/mount/possible-sizes-and-the-barrier.md)
 - [Mappings after a revocation](design/mount/revoked-mappings.md)
 - [Shared mappings on request, and SQLite's WAL index in the mount's memory](design/mount/shared-mappings-on-request.md)
 - [One slow file and the rest of the mount](design/mount/slow-files.md)
@@ -72,10 +74,12 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [Stalls that were longer than a failover](design/replication/failover-stalls.md)
 - [Repairing a snapshot history](design/replication/history-repair.md)
 - [How clients learn a group's members](design/replication/member-discovery.md)
+- [Members of 0.4.0 and later only](design/replication/minimum-peer-version.md)
 - [What limits a group between machines](design/replication/replication-data-path.md)
 - [Replicas whose log has forked](design/replication/replication-divergence.md)
 - [Replication: who commits, who may take over](design/replication/replication-protocol.md)
 - [Failover time, standby loss and the cost of replication](design/replication/replication-timing.md)
+- [After a restart of every member, an election needs the whole in-sync set](design/replication/restarted-members-wait-for-all.md)
 - [Upgrading a group while it serves](design/replication/rolling-upgrade.md)
 - [From one server to a group](design/replication/single-server-to-group.md)
 - [One slow member](design/replication/slow-member.md)
@@ -100,12 +104,14 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [The client's protocol state](design/state/client-state.md)
 - [Who gets a delegation](design/state/delegation-eligibility.md)
 - [Directory leases](design/state/directory-leases.md)
+- [One version of the private extensions](design/state/extension-version.md)
 - [The handoff in the callback's reply](design/state/handoff-in-the-reply.md)
 - [One guard for the Linux kernel client](design/state/kernel-client-guard.md)
 - [What the Linux client does with a write delegation](design/state/kernel-client.md)
 - [The messages after a handoff](design/state/later-visits.md)
 - [Fair blocking locks over a polling protocol](design/state/lock-fairness.md)
 - [Lock table](design/state/lock-table.md)
+- [One path for mutations on the server](design/state/one-path-for-mutations.md)
 - [Parking a conflicting request, or answering NFS4ERR_DELAY](design/state/parking.md)
 - [Per-file grace and what is recorded](design/state/per-file-grace.md)
 - [Releasing a killed program's locks](design/state/proof-of-death.md)
@@ -124,12 +130,14 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [The block store](design/storage/block-store.md)
 - [Commit latency while checkpoints run](design/storage/checkpoint-latency.md)
 - [The rate of locked durable updates](design/storage/durable-update-rate.md)
+- [A random ID for each epoch](design/storage/epoch-ids.md)
 - [One log with group commit](design/storage/group-commit-log.md)
 - [A log that grows with the store](design/storage/log-growth.md)
 - [Nearly full disks, and file systems without non-blocking reads](design/storage/nearly-full-disks-and-zfs.md)
 - [The store during the storm](design/storage/peaks-of-load.md)
 - [A year of snapshots](design/storage/snapshot-history.md)
 - [Review of the block store](design/storage/store-review.md)
+- [Typed tables, and format version 5](design/storage/typed-tables.md)
 - [Who waits when the server is overloaded](design/storage/write-priority.md)
 - [Writes that outrun the data files](design/storage/write-throttling.md)
 
@@ -144,6 +152,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A model test of the manual's procedures](design/testing/procedure-model.md)
 - [Independent check of the promises](design/testing/promise-check.md)
 - [A close in which desktops read their records](design/testing/record-workload.md)
+- [Fixtures instead of builds of old releases](design/testing/release-fixtures.md)
 - [Deterministic simulation](design/testing/simulation.md)
 
 ## measurements
@@ -177,7 +186,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 
 ## bugs/admin
 
-- [A crash loses the last audit events (9.10)](bugs/admin/audit-events-lost-in-a-crash.md)
+- [A crash lost the last audit events (9.10)](bugs/admin/audit-events-lost-in-a-crash.md)
 - [Refused reclaims filled the disk, and a full audit queue hid removals](bugs/admin/audit-log-floods.md)
 - [`mount --daemon` with a closed standard input never reconnected](bugs/admin/daemon-with-closed-input.md)
 - [`revoke --pid` missed the `flock` of an exited thread (4.22)](bugs/admin/flock-named-after-a-thread.md)
@@ -216,6 +225,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [An increment succeeded on a base that cannot restore](bugs/backup/increment-on-unusable-base.md)
 - [Readers saw an interrupted restore (6.8)](bugs/backup/interrupted-restore-was-readable.md)
 - [Messages entered backups](bugs/backup/log-lines-in-backups.md)
+- [The wall clock chose between the backups of two histories](bugs/backup/newest-backup-chosen-by-the-clock.md)
 - [A newer backup of 0.1.0 was ignored](bugs/backup/newest-version-1-backup-ignored.md)
 - [`export`, `backup` and `check` needed a writable directory, and converted 0.2.0 (5.17, 5.21)](bugs/backup/offline-commands-wrote-to-directory.md)
 - [A killed backup left its partial file](bugs/backup/partial-backup-files.md)
@@ -255,6 +265,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [Changes that landed after their lock was lost](bugs/client/fence-pending-changes.md)
 - [Local grants after a revocation (2.18): no fix exists](bugs/client/grants-without-a-valid-clock.md)
 - [A library client waited for its own lease after a change of address](bugs/client/library-client-waited-after-address-change.md)
+- [The library could not connect to Linux's NFS server](bugs/client/linux-server-rejected-the-empty-domain.md)
 - [A timeout released an acknowledged lock](bugs/client/lock-undo-at-the-grant.md)
 - [A client that had lost nothing was fenced](bugs/client/needless-fencing.md)
 - [A resend replaced a later stable write](bugs/client/overlapping-unstable-writes.md)
@@ -300,6 +311,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 
 ## bugs/mount
 
+- [Most calls of 32-bit programs were not decoded (14.5)](bugs/mount/calls-of-32-bit-programs.md)
 - [Calls that succeeded on a fenced descriptor](bugs/mount/calls-on-fenced-descriptors.md)
 - [A list of changed files preceded their reopen](bugs/mount/change-list-preceded-a-reopen.md)
 - [A sharer's child overtook the scan of /proc](bugs/mount/child-overtook-the-fence-scan.md)
@@ -320,6 +332,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [`ESTALE` for a path through a directory that another client had moved](bugs/mount/estale-after-a-directory-move.md)
 - [A rename gave `ESTALE` while another client moved its target (4.25)](bugs/mount/estale-from-a-rename-over-a-moved-directory.md)
 - [`ESTALE` from `chmod`, `truncate` and `utimensat`](bugs/mount/estale-from-calls-by-path.md)
+- [A lock call that failed had changed its owner's locks (14.3, 4.9, 4.16)](bugs/mount/failed-lock-call-changed-locks.md)
 - [A lock stayed held after its revalidation had failed (4.9)](bugs/mount/failed-revalidation-kept-its-lock.md)
 - [A killed process could not exit during an outage (4.6)](bugs/mount/fatal-signals-during-an-outage.md)
 - [`fchmod` passed through a fenced descriptor](bugs/mount/fchmod-by-a-process-without-a-lock.md)
@@ -329,6 +342,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [`getcwd` failed after a `mkdir` of a moved directory](bugs/mount/getcwd-after-a-directory-move.md)
 - [`getcwd` failed after a repeated `mkdir` of a moved directory (4.19)](bugs/mount/getcwd-after-a-repeated-mkdir.md)
 - [The server's own mount lost its locks at a failover](bugs/mount/host-mount-lost-its-locks-at-a-failover.md)
+- [The server's own mount trusted any server, and depended on its data directory](bugs/mount/host-mount-trusted-any-server.md)
 - [A name stayed absent after another client had created it](bugs/mount/kernel-entry-timeouts.md)
 - [`link` gave `ENOENT` for an existing file (4.24)](bugs/mount/link-count-of-zero.md)
 - [A link onto an existing lock file waited 10 s (4.26)](bugs/mount/link-onto-a-lock-file-stalled.md)
@@ -398,10 +412,12 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A damaged last copy was erased](bugs/replication/damaged-last-copy-was-erased.md)
 - [An earlier version rejoined an upgraded group](bugs/replication/earlier-version-rejoined-an-upgraded-group.md)
 - [An empty member of 0.3.0 stops a half-upgraded pair (7.24, open, not attempted)](bugs/replication/empty-earlier-member-stops-a-pair.md)
+- [A full or restored etcd stopped a switchover](bugs/replication/full-etcd-stopped-a-switchover.md)
 - [A member that a snapshot had filled never caught up (5.24)](bugs/replication/full-member-never-caught-up.md)
 - [A standby with a full disk ignored SIGTERM and never rejoined (5.23)](bugs/replication/full-standby-spun.md)
 - [Standbys that filled before the primary stopped the group (5.22)](bugs/replication/full-standbys-stopped-group.md)
 - [An in-sync copy lacked acknowledged writes](bugs/replication/in-sync-copy-lacked-writes.md)
+- [The last copy accepted a revoked client, and an old directory hid its membership](bugs/replication/last-copy-accepted-a-revoked-client.md)
 - [The last surviving copy granted a held lock (7.20, fixed)](bugs/replication/last-copy-granted-a-held-lock.md)
 - [A member bound its loopback alias (7.15, fixed)](bugs/replication/member-bound-its-loopback-alias.md)
 - [No takeover just after a complete snapshot (7.25, open, not attempted)](bugs/replication/no-takeover-after-a-complete-snapshot.md)
@@ -435,6 +451,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 ## bugs/state
 
 - [Files waited a lease for a clerk that never opened them (2.14)](bugs/state/absent-clerk-blocks-unrelated-files.md)
+- [A step of the wall clock expired call records](bugs/state/call-records-expired-by-the-wall-clock.md)
 - [A cancelled lock stopped delegation, and polling found no dead holder (2.15)](bugs/state/cancelled-lock-and-polling-waits.md)
 - [An open truncated the file that it had created before a restart (11.9)](bugs/state/creating-open-truncates-after-restart.md)
 - [A killed waiter's request revoked a silent holder (2.10)](bugs/state/dead-waiter-revokes-holder.md)
@@ -473,11 +490,13 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 
 ## bugs/storage
 
+- [A start without the data disk made a new store (12.5)](bugs/storage/absent-data-disk-made-new-store.md)
 - [A start without the pool's file destroyed files](bugs/storage/absent-pool-file.md)
 - [Two damaged blocks starved the scrub](bugs/storage/damage-starved-the-scrub.md)
 - [Deleting the snapshots did not end a history's damage](bugs/storage/damaged-history-remedy-failed.md)
 - [One failed read leaked a deleted snapshot's space](bugs/storage/deleted-snapshot-kept-space.md)
 - [A file that was deleted during a read outage kept its space (5.20)](bugs/storage/deletion-in-read-outage-kept-space.md)
+- [A failed write of the log mark's copy was ignored (12.8)](bugs/storage/failed-mark-write-was-ignored.md)
 - [Index merges stopped a nearly full store](bugs/storage/index-merges-filled-the-disk.md)
 - [Damage to the last frames passed for a torn write](bugs/storage/log-damage-passed-for-torn-write.md)
 - [New files stopped all checkpoints](bugs/storage/metadata-outgrew-the-disk.md)
