@@ -55,9 +55,21 @@ void add_volume_command(CLI::App& cluster, const std::shared_ptr<ClusterArgument
                               mode.find_first_not_of("01234567") == std::string::npos;
         return is_octal ? "" : "expected one to four octal digits";
       });
-  command->callback([arguments] {
+  command->callback([arguments, command] {
     arguments->volume.mode = std::stoul(arguments->mode, nullptr, 8);
-    ClusterAdmin{arguments->group_config}.add_volume(arguments->volume, kVolumeTimeout);
+    const VolumeEntry& requested = arguments->volume;
+    const VolumeEntry added =
+        ClusterAdmin{arguments->group_config}.add_volume(requested, kVolumeTimeout);
+    const auto is_ignored = [&](const char* option, uint32_t VolumeEntry::*field) {
+      return command->count(option) > 0 && added.*field != requested.*field;
+    };
+    if (is_ignored("--uid", &VolumeEntry::uid) || is_ignored("--gid", &VolumeEntry::gid) ||
+        is_ignored("--mode", &VolumeEntry::mode)) {
+      throw std::runtime_error(
+          fmt::format("volume {} is active, but it already existed with uid={} gid={} mode={:o}, "
+                      "which add-volume does not change; use chown and chmod on a mount",
+                      added.path, added.uid, added.gid, added.mode));
+    }
     fmt::print("volume {} is active on group {}\n", arguments->volume.path,
                arguments->volume.group);
   });

@@ -123,6 +123,14 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
     };
   }
   volumes_ = std::make_unique<VolumeService>(std::move(volume_options));
+  admin_->add_health_source([this](Health& health) {
+    for (const std::string& path : volumes_->list_lost_volumes()) {
+      health.problems.push_back(
+          fmt::format("the volume map in etcd lacks the volume {0}; enter it again with `rangefs "
+                      "cluster add-volume {0} --group GROUP`",
+                      path));
+    }
+  });
   SharedRulesOptions rule_options{
       .etcd = group.etcd,
       .root_group = group.root_group,

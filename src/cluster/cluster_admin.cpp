@@ -107,7 +107,7 @@ ClusterAdmin::ClusterAdmin(const std::filesystem::path& group_config)
 
 VolumeMap ClusterAdmin::read_map() { return get_or_throw(client_.read_map()); }
 
-void ClusterAdmin::add_volume(const VolumeEntry& volume, Duration timeout) {
+VolumeEntry ClusterAdmin::add_volume(const VolumeEntry& volume, Duration timeout) {
   const TimePoint deadline = BootClock::now() + timeout;
   const std::string path = get_or_throw(normalize_volume_path(volume.path));
   VolumeMap map = get_or_throw(
@@ -118,7 +118,7 @@ void ClusterAdmin::add_volume(const VolumeEntry& volume, Duration timeout) {
       throw std::runtime_error(
           fmt::format("volume \"{}\" was replaced by a concurrent change", path));
     }
-    if (entry->state == VolumeState::kActive) return;
+    if (entry->state == VolumeState::kActive) return *entry;
     if (entry->state == VolumeState::kFailed) {
       throw std::runtime_error(fmt::format("volume \"{}\" was not created {}", path, entry->error));
     }

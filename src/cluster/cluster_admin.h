@@ -12,7 +12,8 @@ class ClusterAdmin {
   explicit ClusterAdmin(const std::filesystem::path& group_config);
 
   /// Adds the volume and waits until clients can use it. After `timeout` the groups still finish.
-  void add_volume(const VolumeEntry& volume, Duration timeout);
+  /// Returns its entry, which has another owner and mode than `volume` if it existed with those.
+  VolumeEntry add_volume(const VolumeEntry& volume, Duration timeout);
   /// The groups with their primaries and load, the totals and the volumes. "ok" is false if a group
   /// has no primary or reports a problem.
   AdminJson describe_cluster();

@@ -50,4 +50,24 @@ VolumeParents list_enforced_parents(const VolumeMap& map) {
   return parents;
 }
 
+std::set<std::string> list_withheld_paths(const VolumeMap& map, const std::string& group) {
+  const auto leads_to_active_volume = [&](const std::string& path) {
+    return std::ranges::any_of(map.volumes, [&](const VolumeEntry& volume) {
+      return volume.group == group && volume.state == VolumeState::kActive &&
+             volume.path.starts_with(path + "/");
+    });
+  };
+  std::set<std::string> paths;
+  for (const VolumeEntry& volume : map.volumes) {
+    if (volume.group != group || !volume.is_pending()) continue;
+    std::string path;
+    for (const std::string& name : split_volume_path(volume.path)) {
+      path += "/" + name;
+      if (!leads_to_active_volume(path)) break;
+    }
+    paths.insert(std::move(path));
+  }
+  return paths;
+}
+
 }  // namespace rangefs

@@ -24,4 +24,8 @@ std::set<std::string> list_unconfirmed_groups(const VolumeMap& map, const Pendin
 /// What a group other than the root group enforces: the map's parents and its pending ones.
 VolumeParents list_enforced_parents(const VolumeMap& map);
 
+/// For each volume that `group` is adding: the topmost directory of its path that leads to none of
+/// the group's active volumes. Only a map in which a volume is active is sure to have its parents.
+std::set<std::string> list_withheld_paths(const VolumeMap& map, const std::string& group);
+
 }  // namespace rangefs

@@ -31,13 +31,17 @@ struct VolumeEntry {
   uint32_t id = 0;   ///< From 1. Reused only after the loss of the map.
   std::string path;  ///< Normalized, such as "/clients/east".
   std::string group;
-  uint32_t uid = 0;  ///< The initial owner and mode of its root directory.
+  uint32_t uid = 0;  ///< The owner and mode of its root directory when it was added.
   uint32_t gid = 0;
   uint32_t mode = 01777;
   VolumeState state = VolumeState::kCreating;
   /// Why it failed; or, if it is active, why its path does not reach it.
   std::string error;
   bool operator==(const VolumeEntry&) const = default;
+
+  [[nodiscard]] bool is_pending() const {
+    return state == VolumeState::kCreating || state == VolumeState::kLinking;
+  }
 };
 
 struct GroupEntry {

@@ -20,9 +20,7 @@ std::string get_monitor_address(const VolumeServiceOptions& options, Endpoint mo
 }
 
 bool has_pending_volume(const VolumeMap& map) {
-  return std::any_of(map.volumes.begin(), map.volumes.end(), [](const VolumeEntry& volume) {
-    return volume.state == VolumeState::kCreating || volume.state == VolumeState::kLinking;
-  });
+  return std::ranges::any_of(map.volumes, &VolumeEntry::is_pending);
 }
 
 }  // namespace
@@ -37,6 +35,7 @@ void VolumeService::attach_server(NfsServer& server, Store& store) {
   const std::scoped_lock lock{mutex_};
   server_ = &server;
   store_ = &store;
+  root_finder_.emplace(store);
   fences_.attach_server(server, store);
   pending_volume_ids_.clear();
   ++attachment_count_;
@@ -50,6 +49,7 @@ void VolumeService::detach_server() {
   is_map_applied_ = false;
   server_ = nullptr;
   store_ = nullptr;
+  root_finder_.reset();
   fences_.detach_server();
 }
 
@@ -65,6 +65,12 @@ std::vector<std::string> VolumeService::list_local_paths() {
   return paths;
 }
 
+std::vector<std::string> VolumeService::list_lost_volumes() {
+  const std::scoped_lock lock{mutex_};
+  if (!root_finder_ || !map_ || !is_map_current_) return {};
+  return root_finder_->list_lost_volumes(*map_);
+}
+
 void VolumeService::run_updates(const std::stop_token& stop_token) {
   VolumeMapClient client{options_.group.etcd, options_.group.root_group};
   std::string logged_error;
@@ -72,6 +78,7 @@ void VolumeService::run_updates(const std::stop_token& stop_token) {
     std::unique_lock lock{mutex_};
     const uint64_t attachment_count = attachment_count_;
     const bool is_map_current = is_map_current_;
+    if (root_finder_) root_finder_->continue_walk();
     lock.unlock();
     // Serving waits for the map, but not for name resolution or a write to etcd.
     if (!is_map_current) {
@@ -157,6 +164,12 @@ void VolumeService::advance_volume(VolumeEntry& volume) {
     return;
   }
 
+  // Applying this state first withholds the new directories, or on the root group makes a
+  // restriction of their parents wait.
+  const VolumeEntry* applied = map_ ? map_->find_volume(volume.path) : nullptr;
+  const bool is_applied = applied != nullptr && applied->state == volume.state;
+  if (creates_root && !is_applied) return;
+
   const uint32_t stored_id = volume.id | (creates_referral ? kReferralVolumeFlag : 0);
   if (pending_volume_ids_[volume.path] != stored_id) {
     if (const auto result = create_volume_directory(*store_, volume, stored_id); !result) {
@@ -167,7 +180,11 @@ void VolumeService::advance_volume(VolumeEntry& volume) {
     pending_volume_ids_[volume.path] = stored_id;
     record_directory_change();
   }
-  if (store_->get_durable_position() >= creation_position_ &&
+  // The root of a volume with data is adopted as it is.
+  if (const auto root = lookup_volume_path(*store_, volume.path); root && creates_root) {
+    std::tie(volume.uid, volume.gid, volume.mode) = std::tie(root->uid, root->gid, root->mode);
+  }
+  if (is_applied && store_->get_durable_position() >= creation_position_ &&
       BootClock::now() >= visibility_time_) {
     volume.state = is_root_group() ? VolumeState::kActive : VolumeState::kLinking;
   }
@@ -184,6 +201,7 @@ void VolumeService::check_active_volume(VolumeEntry& volume) {
   const bool is_local = volume.group == options_.group.name;
   if (volume.state != VolumeState::kActive || (!is_local && !is_root_group())) return;
   const auto directory = lookup_volume_path(*store_, volume.path);
+  if (directory && directory->volume_id != 0) root_finder_->add_root(directory->file_id);
   ClusterResult<> result;
   if (is_local && (!directory || directory->type != FileType::kDirectory)) {
     result = tl::unexpected<std::string>(
@@ -227,6 +245,7 @@ void VolumeService::apply_map() {
   if (!is_root_group()) {
     server_->set_volume_parents(is_map_current_ ? std::optional{list_enforced_parents(*map_)}
                                                 : std::nullopt);
+    server_->set_withheld_paths(list_withheld_paths(*map_, options_.group.name));
   }
   server_->set_holds_namespace_root(is_root_group());
   fences_.apply_map(*map_);

@@ -8,6 +8,7 @@
 #include "cluster/fence_service.h"
 #include "cluster/referral_addresses.h"
 #include "cluster/volume_map.h"
+#include "cluster/volume_root_finder.h"
 #include "replication/transport/group_config.h"
 #include "state/nfs_server.h"
 
@@ -43,6 +44,8 @@ class VolumeService {
   [[nodiscard]] bool is_map_applied() const { return is_map_applied_; }
   /// The paths of this group's active volumes.
   std::vector<std::string> list_local_paths();
+  /// On a primary: the volumes that its store has, or refers to, and that the map lacks.
+  std::vector<std::string> list_lost_volumes();
 
  private:
   void run_updates(const std::stop_token& stop_token);
@@ -66,6 +69,7 @@ class VolumeService {
   std::mutex mutex_;
   NfsServer* server_ = nullptr;
   Store* store_ = nullptr;
+  std::optional<VolumeRootFinder> root_finder_;  ///< Of `store_`.
   TimePoint visibility_time_;  // From then on, every client sees the directories created so far.
   std::optional<VolumeMap> map_;
   uint64_t attachment_count_ = 0;

@@ -125,6 +125,12 @@ void NfsServer::set_volume_parents(const std::optional<VolumeParents>& parents) 
   state_->authorizer.set_volume_parents(std::move(parents_by_id));
 }
 
+void NfsServer::set_withheld_paths(std::set<std::string> paths) {
+  const std::unique_lock lock{state_->volume_mutex};
+  state_->withheld_paths = std::move(paths);
+  state_->has_withheld_paths = !state_->withheld_paths.empty();
+}
+
 std::vector<ParentRestriction> NfsServer::list_parent_restrictions() {
   const std::scoped_lock lock{state_->namespace_mutex};
   return state_->parent_restrictions.list_restrictions(state_->get_lease_time());

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <map>
 #include <memory>
+#include <set>
 #include <string_view>
 #include <vector>
 
@@ -55,6 +56,8 @@ class NfsServer {
   /// Searching the directory at each path then also needs the permission of each FileSecurity.
   /// Without `parents` they are unknown, and a search outside the volumes gets NFS4ERR_DELAY.
   void set_volume_parents(const std::optional<VolumeParents>& parents);
+  /// A lookup that would give the filehandle of one of these directories gets NFS4ERR_DELAY.
+  void set_withheld_paths(std::set<std::string> paths);
   /// The changes that wait until the groups below them enforce them. One leaves the list only when
   /// the store has it, or when it will not be made.
   [[nodiscard]] std::vector<ParentRestriction> list_parent_restrictions();

@@ -24,6 +24,12 @@ root group's stored security denies.
 - A standby's copy of the map can be older than what its primary confirmed. So a new primary answers searches outside its volumes
   with NFS4ERR_DELAY until it has read the map again. Reclaims and I/O do not wait: they use filehandles.
 
+**A new volume** had the same window, found by reading: its group served it before the root group had published its parents. Now
+that group withholds the filehandles of the new directories, with NFS4ERR_DELAY, until it has applied a map in which the volume is
+active. The root group writes that state and the parents together, and only after restrictions of those parents have begun to wait.
+A separate acknowledgement in the map was rejected: a root group of 0.4.0 would never write it, and it would miss a parent that is
+created later.
+
 **Options.**
 
 | Option | Why not |
@@ -34,7 +40,7 @@ root group's stored security denies.
 | A new primary serves nothing until it has read the map | An etcd endpoint that died with the old primary would add its 2 s timeout to every reclaim. |
 
 **Tests.** `cluster/known_19_parent_mode_does_not_protect_a_volume`; `cluster/private_parent_of_a_volume`, which fails on 0.4.0,
-with its two outages and its failover; `VolumeParentTest` and `PendingParentsTest`.
+with its two outages and its failover; `cluster/new_volume_waits_for_its_parents`; `VolumeParentTest` and `PendingParentsTest`.
 
 **Cost.** Such a `chmod` takes up to two polls of 0.5 s. It fails while etcd or a group below is down, or runs 0.4.0. A `chmod`
 that grants access takes up to a second to arrive. Each failover reads the map once more.

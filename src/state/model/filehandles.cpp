@@ -73,6 +73,15 @@ NfsResult<FileMetadata> lookup_child(Compound& compound, FileId directory_id,
   }
 }
 
+Status check_not_withheld(ServerState& server, const FileMetadata& directory,
+                          const FileMetadata& file) {
+  if (!server.has_withheld_paths || directory.volume_id != 0) return Status::kOk;
+  const std::vector<std::string> paths = server.store.list_paths(file.file_id, 1);
+  const std::shared_lock lock{server.volume_mutex};
+  return !paths.empty() && server.withheld_paths.contains(paths.front()) ? Status::kDelay
+                                                                         : Status::kOk;
+}
+
 Status check_regular_file(FileType type) {
   switch (type) {
     case FileType::kRegular:

@@ -36,6 +36,11 @@ NfsResult<FileMetadata> get_parent_directory(Compound& compound, const CurrentFi
 NfsResult<FileMetadata> lookup_child(Compound& compound, FileId directory_id,
                                      std::string_view name);
 
+/// Fails with kDelay if clients may not yet learn the filehandle of `file`, an entry of
+/// `directory`.
+Status check_not_withheld(ServerState& server, const FileMetadata& directory,
+                          const FileMetadata& file);
+
 /// The error for opening, locking or doing I/O on a file of this type.
 Status check_regular_file(FileType type);
 

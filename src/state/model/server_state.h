@@ -126,6 +126,8 @@ struct ServerState {
   std::shared_mutex volume_mutex;
   std::map<uint32_t, RemoteVolume> remote_volumes;
   absl::btree_set<FileId> referral_ancestor_ids;
+  std::set<std::string> withheld_paths;  ///< See `NfsServer::set_withheld_paths`.
+  std::atomic<bool> has_withheld_paths = false;
 
   std::mutex wait_graph_mutex;  ///< Taken with no other mutex held.
   WaitGraph wait_graph;

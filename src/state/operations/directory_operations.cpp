@@ -184,6 +184,7 @@ Status execute_operation(Compound& compound, const nfs::ReadDirArgs& args) {
     } else {
       continue;
     }
+    RANGEFS_RETURN_IF_ERROR(check_not_withheld(compound.get_server(), directory, files.back()));
     listed_entries.push_back(&entry);
   }
   RANGEFS_RETURN_IF_ERROR(query_delegation_holders(compound, mask, files));

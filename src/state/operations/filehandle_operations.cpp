@@ -15,7 +15,9 @@ NfsResult<FileMetadata> lookup_parent(Compound& compound) {
 
 NfsResult<FileMetadata> lookup_in_current_directory(Compound& compound, std::string_view name) {
   RANGEFS_ASSIGN_OR_RETURN(directory, get_parent_directory(compound, compound.current, name));
-  return lookup_child(compound, directory.file_id, name);
+  RANGEFS_ASSIGN_OR_RETURN(file, lookup_child(compound, directory.file_id, name));
+  RANGEFS_RETURN_IF_ERROR(check_not_withheld(compound.get_server(), directory, file));
+  return file;
 }
 
 /// Consumes the current filehandle (RFC 8881 section 2.6.3.1.1.8).

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/volume_map.h"
+#include "storage/store_reader.h"
+
+namespace rangefs {
+
+/// Finds the referrals and volume roots in a store, to tell which of them the map has lost. The
+/// store has no index of them, so this walks the directories outside the volumes, in bounded steps.
+/// Not thread-safe.
+class VolumeRootFinder {
+ public:
+  /// `store` must outlive this object.
+  explicit VolumeRootFinder(const StoreReader& store) : store_(store) {}
+
+  /// Reads a bounded number of directory entries. Does nothing once the walk has ended.
+  void continue_walk();
+  /// For a root that may have been created after the walk.
+  void add_root(FileId directory_id) { root_ids_.insert(directory_id); }
+  /// The paths of the referrals, and of the roots with entries, that are no volume of `map`.
+  [[nodiscard]] std::vector<std::string> list_lost_volumes(const VolumeMap& map) const;
+
+ private:
+  struct Cursor {
+    FileId directory_id = 0;
+    uint64_t cookie = 0;
+  };
+
+  const StoreReader& store_;
+  std::vector<Cursor> cursors_{{kRootFileId}};
+  std::set<FileId> root_ids_;
+};
+
+}  // namespace rangefs
