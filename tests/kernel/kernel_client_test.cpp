@@ -134,11 +134,18 @@ TEST_F(KernelClientTest, KeepsLocksWhenTheServerRestartsDuringARecall) {
     Agent& opener = start_agent();
     opener.start_call(SYS_openat, {AT_FDCWD, mount.get_path(name), O_RDWR});
     ASSERT_TRUE(wait_until([&] {
-      return guest_->get_call_count("LOCK") >= expected_count &&
-             proxy_->get_buffered_byte_count(Direction::kToServer) > 0;
+      // The guest can take longer than the delay to report its count.
+      proxy_->hold_traffic(Direction::kToServer);
+      if (proxy_->get_buffered_byte_count(Direction::kToServer) > 0 &&
+          guest_->get_call_count("LOCK") >= expected_count) {
+        return true;
+      }
+      proxy_->release_traffic(Direction::kToServer);
+      return false;
     }));
     server_->kill();
     proxy_->cut_connections();
+    proxy_->release_traffic(Direction::kToServer);
     proxy_->set_delay(Direction::kToServer, {});
     server_->start();
     contact_server();
