@@ -216,7 +216,9 @@ IoResult<> receive_from_server(const fs::path& data_directory, const BackupReque
   if (!listener) return make_io_error(IoErrorKind::kIo, "{}", listener.error().message);
   chmod(socket_path.c_str(), 0666);  // The server may be another user. The directory is private.
   // Without `reads_restore_marks`, a server of 0.4.0 refuses to send a partly restored file.
-  AdminJson arguments = {{"socket_id", socket_id}, {"reads_restore_marks", true}};
+  AdminJson arguments = {{"socket_id", socket_id},
+                         {"reads_restore_marks", true},
+                         {"format_version", kBackupFormatVersion}};
   if (request.snapshot_name) arguments["snapshot"] = *request.snapshot_name;
   if (request.base) arguments["base"] = absl::BytesToHexString(encode_value(*request.base));
   if (request.base_epoch_start) arguments["base_epoch_start"] = *request.base_epoch_start;

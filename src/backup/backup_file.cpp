@@ -69,6 +69,7 @@ IoResult<> BackupFile::read_header_payload() {
       (!is_version2_ && !reader(lineage_)) || !reader.get_remaining().empty()) {
     return make_damage_error();
   }
+  has_prefix_copies_ = prefix_.last_file_id == kPrefixCopyMark;
   return {};
 }
 
@@ -103,18 +104,6 @@ bool BackupFile::has_complete_end() const {
   FramePrefix prefix;
   return XdrReader{read_last_prefix()}(prefix) && prefix.kind == FrameKind::kEnd &&
          prefix.payload_size == 0 && prefix.payload_checksum == compute_checksum({});
-}
-
-IoResult<> BackupFile::read_end() {
-  if (prefix_.payload_size > 0) {
-    RANGEFS_RETURN_IF_ERROR(read_bytes(prefix_.payload_size + FramePrefix::kEncodedSize));
-    const std::string_view gap = std::string_view{buffer_}.substr(0, prefix_.payload_size);
-    const bool is_intact =
-        compute_checksum(gap) == prefix_.payload_checksum &&
-        decode_prefix(std::string_view{buffer_}.substr(gap.size()), frame_count_++);
-    if (!is_intact && data_status_) data_status_ = make_damage_error();
-  }
-  return check_no_backup_follows();
 }
 
 /// Other bytes may follow, such as a tape's padding or the former contents of a device.
@@ -156,9 +145,29 @@ bool BackupFile::decode_prefix(std::string_view bytes, uint64_t frame_index) {
          checksum == compute_checksum(bytes.substr(0, bytes.size() - sizeof(checksum)), seed);
 }
 
-IoResult<> BackupFile::read_prefix() {
+IoResult<bool> BackupFile::read_prefix_copy(bool is_original_intact) {
+  const uint64_t frame_index = frame_count_ - 1;
+  if (!has_prefix_copies_ || frame_index < kFirstPrefixCopyIndex) return is_original_intact;
+  const FramePrefix original = prefix_;
+  RANGEFS_RETURN_IF_ERROR(read_bytes(kPrefixGapSize + FramePrefix::kEncodedSize));
+  const bool is_gap_intact = buffer_.find_first_not_of('\0') >= kPrefixGapSize;
+  const bool is_copy_intact = decode_prefix(buffer_.erase(0, kPrefixGapSize), frame_index);
+  if (is_original_intact) prefix_ = original;
+  if (!(is_original_intact && is_gap_intact && is_copy_intact) && data_status_) {
+    data_status_ = make_damage_error();
+  }
+  return is_original_intact || is_copy_intact;
+}
+
+IoResult<bool> BackupFile::try_read_prefix() {
   RANGEFS_RETURN_IF_ERROR(read_bytes(FramePrefix::kEncodedSize));
-  if (!decode_prefix(buffer_, frame_count_++)) return make_damage_error();
+  return read_prefix_copy(decode_prefix(buffer_, frame_count_++));
+}
+
+IoResult<> BackupFile::read_prefix() {
+  const IoResult<bool> is_intact = try_read_prefix();
+  RANGEFS_RETURN_IF_ERROR(is_intact);
+  if (!*is_intact) return make_damage_error();
   return {};
 }
 
@@ -173,8 +182,7 @@ bool BackupFile::find_prefix(uint64_t frame_index, size_t max_size) {
 }
 
 IoResult<bool> BackupFile::read_next_intact_prefix() {
-  RANGEFS_RETURN_IF_ERROR(read_bytes(FramePrefix::kEncodedSize));
-  if (decode_prefix(buffer_, frame_count_++)) return true;
+  if (IoResult<bool> is_intact = try_read_prefix(); !is_intact || *is_intact) return is_intact;
   if (data_status_) data_status_ = make_damage_error();
   if (const auto end = recover_end_prefix(buffer_, header_->backup_id + frame_count_ - 1)) {
     prefix_ = *end;
@@ -182,7 +190,7 @@ IoResult<bool> BackupFile::read_next_intact_prefix() {
   }
   if (!find_prefix(frame_count_, kMaxFrameSize)) return make_damage_error();
   ++frame_count_;
-  return is_end_frame(prefix_.kind) && prefix_.last_file_id == kEndCopyMark;
+  return read_prefix_copy(true).map([](bool) { return false; });
 }
 
 IoResult<bool> BackupFile::read_data_payload() {
@@ -323,7 +331,7 @@ IoResult<> BackupFile::visit_ranges(const FileIdSet* file_ids, RangeVisitor visi
   }
   if (!is_end_frame(prefix_.kind)) return make_damage_error();
   RANGEFS_RETURN_IF_ERROR(finish_damage(kLastPosition));
-  return read_end();
+  return check_no_backup_follows();
 }
 
 IoResult<> BackupFile::skip_contents() {
@@ -332,6 +340,7 @@ IoResult<> BackupFile::skip_contents() {
         visit_chunks([](const OperationChunk&, std::string_view) { return IoResult<>{}; });
     return !read && read.error().kind == IoErrorKind::kInvalid ? read : IoResult<>{};
   }
+  if (is_end_frame(prefix_.kind)) return check_no_backup_follows();
   const bool has_unread_payload = frame_count_ > 1;
   if (has_unread_payload && !skip_payload()) return {};
   if (struct stat status{}; fstat(fileno(input_.get()), &status) == 0 && S_ISREG(status.st_mode)) {

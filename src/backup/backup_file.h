@@ -15,7 +15,7 @@ using FileIdSet = absl::btree_set<FileId>;
 
 /// Reads one backup from its start, and verifies each part before passing it on. A damaged
 /// data frame is repaired by its parity, or else whatever it may have held becomes lost ranges. A
-/// damaged header, row or end frame is read from its copy. Other damage, or a missing end, gives
+/// damaged header, row frame or prefix is read from its copy. Other damage, or a missing end, gives
 /// kCorrupt. A second backup in the same input gives kInvalid. Not thread-safe.
 class BackupFile {
  public:
@@ -78,14 +78,16 @@ class BackupFile {
   bool read_header_copy();
   IoResult<> read_bytes(size_t size);
   IoResult<> read_prefix();
+  /// Reads the next prefix with its copy, and returns whether either is intact.
+  IoResult<bool> try_read_prefix();
+  /// Consumes the copy, if the format has one, of the prefix that has just been read.
+  IoResult<bool> read_prefix_copy(bool is_original_intact);
   bool decode_prefix(std::string_view bytes, uint64_t frame_index);
   /// Reads up to `max_size` bytes past the prefix-sized `buffer_`, until that frame's prefix ends.
   bool find_prefix(uint64_t frame_index, size_t max_size);
-  /// Returns false if it has skipped a frame whose prefix is damaged, other than an end frame.
+  /// Returns false if it has skipped a frame whose prefix is damaged.
   IoResult<bool> read_next_intact_prefix();
   [[nodiscard]] std::string read_last_prefix() const;
-  /// Consumes what follows the prefix of an end frame.
-  IoResult<> read_end();
   IoResult<> check_no_backup_follows();
   /// Leaves the ranges in `buffer_`. Returns false if they are damaged beyond repair.
   IoResult<bool> read_data_payload();
@@ -102,6 +104,7 @@ class BackupFile {
   std::optional<BackupHeader> header_;
   BackupLineage lineage_;
   bool is_version2_ = false;
+  bool has_prefix_copies_ = false;
   std::string buffer_;
   FramePrefix prefix_;  ///< Of the frame whose payload is next.
   uint64_t frame_count_ = 0;

@@ -31,11 +31,13 @@ constexpr bool is_end_frame(FrameKind kind) {
   return kind == FrameKind::kEnd || kind == FrameKind::kEndWithLosses;
 }
 
-/// From version 4 on, the end frame is written twice. The first has `kEndGapSize` zeros, so that
-/// one bad sector spares a prefix. The second is empty, and has `kEndCopyMark` as its
-/// `last_file_id`.
-inline constexpr size_t kEndGapSize = 4096;
-inline constexpr FileId kEndCopyMark = 1;
+/// From version 4 on, the header's frame has `kPrefixCopyMark` as its `last_file_id`. Each prefix
+/// from frame `kFirstPrefixCopyIndex` on is then followed by `kPrefixGapSize` zeros and a copy, so
+/// that one bad sector spares either.
+inline constexpr FileId kPrefixCopyMark = 1;
+inline constexpr uint64_t kFirstPrefixCopyIndex = 2;
+inline constexpr size_t kPrefixGapSize = 4096;
+inline constexpr int kBackupFormatVersion = 4;
 
 /// Precedes each payload, and is followed by its own checksum. The seed of that is the backup's ID
 /// plus the frame's index, or 0 for the header. A reader can therefore skip a payload.

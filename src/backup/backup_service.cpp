@@ -21,6 +21,12 @@ constexpr std::chrono::milliseconds kGracePollInterval{100};
 constexpr size_t kMaxBackupCount = 32;
 
 IoResult<BackupRequest> parse_request(const AdminJson& arguments) {
+  if (arguments.value("format_version", 0) < kBackupFormatVersion) {
+    return make_io_error(
+        IoErrorKind::kInvalid,
+        "this server writes backup format {}; use the backup command of its version",
+        kBackupFormatVersion);
+  }
   BackupRequest request;
   if (arguments.contains("snapshot")) request.snapshot_name = arguments["snapshot"];
   if (arguments.contains("base_epoch_start")) {

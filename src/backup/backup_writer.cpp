@@ -82,13 +82,16 @@ class BackupWriter {
       base_position_ = base->cursor.position;
     }
     RANGEFS_RETURN_IF_ERROR(write_bytes_(kBackupSignature, progress_));
-    const std::string header_frame = encode_frame(
-        FrameKind::kHeader, encode_xdr(header, base_position_ ? lineage : BackupLineage{}), 0);
+    const std::string header_payload =
+        encode_xdr(header, base_position_ ? lineage : BackupLineage{});
+    const std::string header_frame =
+        encode_prefix(FrameKind::kHeader, header_payload, 0, kPrefixCopyMark) + header_payload;
     RANGEFS_RETURN_IF_ERROR(write_frame(header_frame));
     next_seed_ = header.backup_id + 1;
-    const std::string header_copy = std::string(kHeaderCopyGapSize, '\0') + header_frame;
-    RANGEFS_RETURN_IF_ERROR(write_frame(encode_frame(
-        FrameKind::kRows, encode_value(BackupRow{kHeaderCopyKey, header_copy}), next_seed_++)));
+    const std::string header_copy = encode_value(
+        BackupRow{kHeaderCopyKey, std::string(kHeaderCopyGapSize, '\0') + header_frame});
+    RANGEFS_RETURN_IF_ERROR(
+        write_frame(encode_prefix(FrameKind::kRows, header_copy, next_seed_++, 0) + header_copy));
     RANGEFS_RETURN_IF_ERROR(write_rows());
     progress_.total_file_count = files_.size();
     for (const auto& [file_id, size] : files_) {
@@ -97,8 +100,7 @@ class BackupWriter {
     }
     RANGEFS_RETURN_IF_ERROR(start_frame(0));
     const FrameKind end_kind = has_lost_range_ ? FrameKind::kEndWithLosses : FrameKind::kEnd;
-    return write_frame(encode_frame(end_kind, std::string(kEndGapSize, '\0'), next_seed_) +
-                       encode_frame(end_kind, {}, next_seed_ + 1, kEndCopyMark));
+    return write_frame(encode_frame(end_kind, {}, next_seed_));
   }
 
  private:
@@ -113,11 +115,17 @@ class BackupWriter {
     return position;
   }
 
+  static std::string encode_prefix(FrameKind kind, std::string_view payload, uint64_t seed,
+                                   FileId last_file_id) {
+    const std::string fields = encode_value(FramePrefix{kind, static_cast<uint32_t>(payload.size()),
+                                                        last_file_id, compute_checksum(payload)});
+    return fields + encode_value(compute_checksum(fields, seed));
+  }
+
   static std::string encode_frame(FrameKind kind, std::string_view payload, uint64_t seed,
                                   FileId last_file_id = 0) {
-    std::string frame = encode_value(FramePrefix{kind, static_cast<uint32_t>(payload.size()),
-                                                 last_file_id, compute_checksum(payload)});
-    frame += encode_value(compute_checksum(frame, seed));
+    const std::string prefix = encode_prefix(kind, payload, seed, last_file_id);
+    std::string frame = prefix + std::string(kPrefixGapSize, '\0') + prefix;
     frame += payload;
     return frame;
   }

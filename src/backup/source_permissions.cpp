@@ -76,19 +76,21 @@ bool is_opaque_acl(std::string_view name) {
   return std::find(kOpaqueAclNames.begin(), kOpaqueAclNames.end(), name) != kOpaqueAclNames.end();
 }
 
-IoResult<std::vector<std::string>> list_attribute_names(const std::string& path) {
-  const ssize_t capacity = llistxattr(path.c_str(), nullptr, 0);
+IoResult<std::vector<std::string>> list_attribute_names(const std::string& short_path,
+                                                        const std::string& path) {
+  const ssize_t capacity = llistxattr(short_path.c_str(), nullptr, 0);
   if (capacity == 0 || (capacity < 0 && errno == ENOTSUP)) return {};
   std::string list(XATTR_LIST_MAX, '\0');
-  const ssize_t size = llistxattr(path.c_str(), list.data(), list.size());
+  const ssize_t size = llistxattr(short_path.c_str(), list.data(), list.size());
   if (size < 0) return make_system_error(errno, "list the extended attributes of", path);
   list.resize(size);
   return std::vector<std::string>(absl::StrSplit(list, '\0', absl::SkipEmpty{}));
 }
 
-IoResult<std::string> read_attribute(const std::string& path, const std::string& name) {
+IoResult<std::string> read_attribute(const std::string& short_path, const std::string& path,
+                                     const std::string& name) {
   std::string value(XATTR_SIZE_MAX, '\0');
-  const ssize_t size = lgetxattr(path.c_str(), name.c_str(), value.data(), value.size());
+  const ssize_t size = lgetxattr(short_path.c_str(), name.c_str(), value.data(), value.size());
   if (size < 0) return make_system_error(errno, "read " + name + " of", path);
   value.resize(size);
   return value;
@@ -110,28 +112,30 @@ mode_t restrict_mode(mode_t mode, uid_t owner_uid, std::string_view name, std::s
   return may_deny ? mode & ~kNonOwnerBits : mode;
 }
 
-IoResult<SourcePermissions> read_source_permissions(const std::string& path, mode_t source_mode,
-                                                    uid_t owner_uid) {
-  SourcePermissions permissions{.mode = source_mode & ALLPERMS};
-  const auto names = list_attribute_names(path);
+IoResult<SourcePermissions> read_source_permissions(int directory, const std::string& name,
+                                                    const std::string& path) {
+  struct statx status {};
+  if (statx(directory, name.c_str(), AT_SYMLINK_NOFOLLOW, STATX_MODE | STATX_UID, &status) != 0) {
+    return make_system_error(errno, "read the attributes of", path);
+  }
+  SourcePermissions permissions{.mode = status.stx_mode & mode_t{ALLPERMS}};
+  // These calls take no descriptor, and `path` can exceed PATH_MAX.
+  const std::string short_path = fmt::format("/proc/self/fd/{}/{}", directory, name);
+  const auto names = list_attribute_names(short_path, path);
   RANGEFS_RETURN_IF_ERROR(names);
-  for (const std::string& name : *names) {
+  for (const std::string& attribute : *names) {
     // The host's policy assigns this label to every file, also to those of a mount.
-    if (name == "security.selinux") continue;
+    if (attribute == "security.selinux") continue;
     IoResult<std::string> value;
-    if (name == kAccessAclName || name == kDefaultAclName || name == kNfs4AclName) {
-      value = read_attribute(path, name);
+    if (attribute == kAccessAclName || attribute == kDefaultAclName || attribute == kNfs4AclName) {
+      value = read_attribute(short_path, path, attribute);
       RANGEFS_RETURN_IF_ERROR(value);
     }
-    if (name == kNfs4AclName && is_trivial_nfs4_acl(*value)) continue;
-    permissions.mode = restrict_mode(permissions.mode, owner_uid, name, *value);
-    permissions.dropped_attributes.push_back(name == kAccessAclName    ? "its ACL"
-                                             : name == kDefaultAclName ? "its default ACL"
-                                                                       : name);
-  }
-  struct statx status {};
-  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, 0, &status) != 0) {
-    return make_system_error(errno, "read the flags of", path);
+    if (attribute == kNfs4AclName && is_trivial_nfs4_acl(*value)) continue;
+    permissions.mode = restrict_mode(permissions.mode, status.stx_uid, attribute, *value);
+    permissions.dropped_attributes.push_back(attribute == kAccessAclName    ? "its ACL"
+                                             : attribute == kDefaultAclName ? "its default ACL"
+                                                                            : attribute);
   }
   for (const auto& [flag, description] : {std::pair{STATX_ATTR_IMMUTABLE, "its immutable flag"},
                                           std::pair{STATX_ATTR_APPEND, "its append-only flag"}}) {

@@ -19,9 +19,10 @@ struct SourcePermissions {
   std::vector<std::string> dropped_attributes;
 };
 
-/// Does not follow a final symbolic link. Fails if an attribute that can deny access is unreadable.
-IoResult<SourcePermissions> read_source_permissions(const std::string& path, mode_t source_mode,
-                                                    uid_t owner_uid);
+/// Of the entry `name` of the open `directory`, also if that is a symbolic link. Fails if an
+/// attribute that can deny access is unreadable. `path` names the entry in messages.
+IoResult<SourcePermissions> read_source_permissions(int directory, const std::string& name,
+                                                    const std::string& path);
 
 /// `mode` without the access that the value of the extended attribute `name` denies.
 mode_t restrict_mode(mode_t mode, uid_t owner_uid, std::string_view name, std::string_view value);

@@ -17,6 +17,7 @@
 #include "replication/membership/replica_disk.h"
 #include "state/model/server_options.h"
 #include "storage/file_io.h"
+#include "storage/format.h"
 #include "storage/schema/tables.h"
 
 namespace rangefs {
@@ -47,8 +48,7 @@ IoResult<> read_attributes(SourceFile& source) {
   if (fstatat(source.directory, source.name.c_str(), &source.status, AT_SYMLINK_NOFOLLOW) != 0) {
     return make_system_error(errno, "read the attributes of", source.path);
   }
-  auto permissions =
-      read_source_permissions(source.path, source.status.st_mode, source.status.st_uid);
+  auto permissions = read_source_permissions(source.directory, source.name, source.path);
   RANGEFS_RETURN_IF_ERROR(permissions);
   source.permissions = std::move(*permissions);
   return {};
@@ -125,7 +125,9 @@ class TreeImporter {
     RANGEFS_RETURN_IF_ERROR(open_store());
     FileId directory_id = kRootFileId;
     for (const std::string& name : *target_names) {
-      const auto child_id = create_directory(directory_id, name, 0755, options_.target_path);
+      const auto child_id =
+          create_directory(directory_id, name, {.mode = 0755, .uid = geteuid(), .gid = getegid()},
+                           options_.target_path);
       RANGEFS_RETURN_IF_ERROR(child_id);
       directory_id = *child_id;
     }
@@ -190,8 +192,8 @@ class TreeImporter {
     return make_system_error(error_number, "store", path);
   }
 
-  IoResult<FileId> create_directory(FileId parent_id, const std::string& name, uint32_t mode,
-                                    std::string_view path) {
+  IoResult<FileId> create_directory(FileId parent_id, const std::string& name,
+                                    const MetadataUpdate& metadata, std::string_view path) {
     if (const auto file_id = store_->lookup_name(parent_id, name)) {
       const FileMetadata file = store_->get_metadata(*file_id).value();
       if (file.type == FileType::kDirectory && !is_referral(file)) {
@@ -200,9 +202,8 @@ class TreeImporter {
       return make_io_error(IoErrorKind::kInvalid,
                            "{}: the store has a file or another group's volume of that name", path);
     }
-    const NewFile directory{FileType::kDirectory,
-                            {.mode = mode, .uid = geteuid(), .gid = getegid()}};
-    return check_result(store_->create_file(parent_id, name, directory), path)
+    return check_result(store_->create_file(parent_id, name, {FileType::kDirectory, metadata}),
+                        path)
         .map([](const CreatedFile& created) { return created.metadata.file_id; });
   }
 
@@ -273,8 +274,16 @@ class TreeImporter {
         report_dropped_attributes(source, report_);
       });
     }
-    const auto child_id = create_directory(directory_id, source.name, 0700, source.path);
+    const auto child_id =
+        create_directory(directory_id, source.name, make_metadata(source), source.path);
     RANGEFS_RETURN_IF_ERROR(child_id);
+    if (!options_.overwrites_files &&
+        !has_same_permissions(store_->get_metadata(*child_id).value(), source)) {
+      return make_io_error(IoErrorKind::kInvalid,
+                           "{} is left out: the store has another mode or owner for that "
+                           "directory; --overwrite replaces them",
+                           source.path);
+    }
     return import_directory(source, *child_id, depth + 1);
   }
 
@@ -286,6 +295,26 @@ class TreeImporter {
            std::get<1>(linked->first) == status.st_ino;
   }
 
+  /// Whether the stored file stands for no other source file.
+  bool claim_stored_file(FileId file_id, const LinkKey& inode) {
+    return source_inodes_.try_emplace(file_id, inode).first->second == inode;
+  }
+
+  /// Whether the stored file and the source file stand only for each other.
+  bool match_links(const FileMetadata& file, const struct stat& status) {
+    const LinkKey inode = make_link_key(status);
+    if (file.link_count > 1 && !claim_stored_file(file.file_id, inode)) return false;
+    return status.st_nlink == 1 ||
+           linked_file_ids_.try_emplace(inode, file.file_id).first->second == file.file_id;
+  }
+
+  /// A file of an earlier import can have other permissions, or have lost its last name since.
+  bool may_link_to(FileId file_id, const SourceFile& source) {
+    const auto file = store_->get_metadata(file_id);
+    return file && has_same_permissions(*file, source) &&
+           claim_stored_file(file_id, make_link_key(source.status));
+  }
+
   IoResult<> import_file(const SourceFile& source, FileId directory_id) {
     const struct stat& status = source.status;
     const LinkKey inode = make_link_key(status);
@@ -293,9 +322,7 @@ class TreeImporter {
     if (existing_id) {
       const FileMetadata existing = store_->get_metadata(*existing_id).value();
       const bool has_same_contents =
-          is_unchanged(existing, status) &&
-          (status.st_nlink == 1 ||
-           linked_file_ids_.try_emplace(inode, *existing_id).first->second == *existing_id);
+          is_unchanged(existing, status) && match_links(existing, status);
       if (has_same_contents && has_same_permissions(existing, source)) {
         report_.add_unchanged_file();
         return {};
@@ -316,12 +343,18 @@ class TreeImporter {
                              "copy it through a mount",
                              source.path);
       }
-      if (has_same_contents) {
+      // Another name of the stored file may be no link in the source.
+      if (has_same_contents && existing.link_count == 1) {
         return apply_metadata(source, *existing_id).map([&] { report_.add_file(); });
       }
     }
 
-    if (const auto linked = linked_file_ids_.find(inode); linked != linked_file_ids_.end()) {
+    auto linked = linked_file_ids_.find(inode);
+    if (linked != linked_file_ids_.end() && !may_link_to(linked->second, source)) {
+      linked_file_ids_.erase(linked);
+      linked = linked_file_ids_.end();
+    }
+    if (linked != linked_file_ids_.end()) {
       RANGEFS_RETURN_IF_ERROR(
           check_result(store_->link_file(linked->second, directory_id, kPartialName), source.path));
     } else if (status.st_nlink > 1 && has_imported_inode(status)) {
@@ -367,11 +400,11 @@ class TreeImporter {
     return file_id;
   }
 
-  IoResult<> copy_data(const SourceFile& source, FileId file_id) {
-    const UniqueFd file{openat(source.directory, source.name.c_str(),
-                               O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC)};
-    if (!file) return make_system_error(errno, "open", source.path);
+  /// Visits the data extents in parts, and returns a checksum of all.
+  IoResult<uint64_t> read_data(const SourceFile& source, const UniqueFd& file,
+                               absl::FunctionRef<IoResult<>(uint64_t, std::string_view)> visitor) {
     const uint64_t size = source.status.st_size;
+    uint64_t checksum = 0;
     DataExtent extent;
     while (extent.offset < size) {
       if (extent.length == 0) {
@@ -384,19 +417,35 @@ class TreeImporter {
                                          {buffer_.data(), std::min(buffer_.size(), extent.length)});
       if (!byte_count) return make_system_error(byte_count.error(), "read", source.path);
       if (*byte_count == 0) break;
-      StoreResult<LogPosition> written;
-      while (
-          !(written = store_->write_file(file_id, extent.offset, {buffer_.data(), *byte_count})) &&
-          written.error() == StoreError::kWouldBlock) {
-        wait_until_writable();
-      }
-      RANGEFS_RETURN_IF_ERROR(check_result(written, source.path));
-      report_.add_bytes(*byte_count);
+      const std::string_view data{buffer_.data(), *byte_count};
+      checksum = compute_checksum(data, checksum + extent.offset);
+      RANGEFS_RETURN_IF_ERROR(visitor(extent.offset, data));
       extent = {extent.offset + *byte_count, extent.length - *byte_count};
     }
+    return checksum;
+  }
+
+  IoResult<> copy_data(const SourceFile& source, FileId file_id) {
+    const UniqueFd file{openat(source.directory, source.name.c_str(),
+                               O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC)};
+    if (!file) return make_system_error(errno, "open", source.path);
+    const auto checksum = read_data(source, file, [&](uint64_t offset, std::string_view data) {
+      StoreResult<LogPosition> written;
+      while (!(written = store_->write_file(file_id, offset, data)) &&
+             written.error() == StoreError::kWouldBlock) {
+        wait_until_writable();
+      }
+      return check_result(written, source.path).map([&](LogPosition) {
+        report_.add_bytes(data.size());
+      });
+    });
+    RANGEFS_RETURN_IF_ERROR(checksum);
+    // A store into a shared mapping need not change the file's times.
+    const auto second_checksum = read_data(source, file, [](auto...) { return IoResult<>{}; });
+    RANGEFS_RETURN_IF_ERROR(second_checksum);
     struct stat status {};
-    if (fstat(file.get(), &status) != 0 || status.st_ino != source.status.st_ino ||
-        status.st_size != source.status.st_size ||
+    if (*checksum != *second_checksum || fstat(file.get(), &status) != 0 ||
+        status.st_ino != source.status.st_ino || status.st_size != source.status.st_size ||
         make_timestamp(status.st_mtim) != make_timestamp(source.status.st_mtim)) {
       return make_io_error(IoErrorKind::kInvalid, "{} changed while it was copied", source.path);
     }
@@ -408,6 +457,7 @@ class TreeImporter {
   /// Eight writes and their metadata fill a log frame, and a log of 4 MiB accepts them.
   std::string buffer_ = std::string(size_t{252} << 10, '\0');
   absl::btree_map<LinkKey, FileId> linked_file_ids_;
+  absl::btree_map<FileId, LinkKey> source_inodes_;  ///< Of stored files with several links.
   absl::flat_hash_set<FileId> reclaimable_ids_;
   uint64_t entry_count_ = 0;
   bool is_store_unusable_ = false;

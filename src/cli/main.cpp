@@ -43,6 +43,9 @@ int main(int argc, char** argv) try {
   rangefs::add_cluster_command(app);
   rangefs::add_transfer_commands(app);
   CLI11_PARSE(app, argc, argv);
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+    throw std::system_error{errno, std::generic_category(), "cannot write standard output"};
+  }
   return 0;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "rangefs: %s\n", error.what());

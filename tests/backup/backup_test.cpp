@@ -143,7 +143,7 @@ TEST_F(BackupTest, ABackupWithDamagedRowsOrNoEndGivesNoUsableStore) {
   run_rangefs(0, {"check", "--data-dir", restored_});
 }
 
-TEST_F(BackupTest, DamageWithinOneSectorLosesDataOnlyInThePrefixOfItsFrame) {
+TEST_F(BackupTest, DamageWithinOneSectorLosesNothing) {
   const FileId file_id = create_file(*open_store(), "ledger");
   write_blocking(*open_store(), file_id, 0, "a record");
   run_rangefs(0, {"backup", backup_, "--data-dir", data_});
@@ -165,21 +165,16 @@ TEST_F(BackupTest, DamageWithinOneSectorLosesDataOnlyInThePrefixOfItsFrame) {
   };
   const std::string contents = read_text_file(backup_);
   const std::string expected_rows = std::get<0>(read_backup(contents));
-  // The file ID, offset, length and data size precede the data.
-  const size_t data_frame_offset = contents.find("a record") - 28 - FramePrefix::kEncodedSize;
   const auto check_damage = [&](size_t offset, size_t size) {
     std::string damaged_contents = contents;
     for (char& byte : std::span{damaged_contents}.subspan(offset, size)) byte ^= 1;
-    const bool is_in_data_prefix =
-        offset + size > data_frame_offset && offset < data_frame_offset + FramePrefix::kEncodedSize;
-    const std::string expected_data = is_in_data_prefix ? "lost" : "a record";
-    ASSERT_EQ(read_backup(damaged_contents), std::tuple(expected_rows, expected_data, false))
+    ASSERT_EQ(read_backup(damaged_contents), std::tuple(expected_rows, "a record", false))
         << "offset=" << offset << " size=" << size;
   };
   for (size_t offset = 0; offset < contents.size() && !HasFailure(); ++offset) {
     check_damage(offset, 1);
   }
-  for (size_t offset = data_frame_offset; offset < contents.size() && !HasFailure(); offset += 13) {
+  for (size_t offset = 0; offset < contents.size() && !HasFailure(); offset += 13) {
     check_damage(offset, std::min(kMaxRepairableSize, contents.size() - offset));
   }
   write_text_file(backup_, std::string(512, 't') + contents);
@@ -301,13 +296,15 @@ TEST_F(BackupTest, ADamagedDataFrameLosesOnlyItsOwnRanges) {
   const std::string contents = read_text_file(backup_);
   // The second data frame has files 6 to 11. A range's header has the size of 28 bytes.
   const size_t data_offset = contents.find(make_contents(6));
+  const size_t prefix_copy_offset = data_offset - 28 - FramePrefix::kEncodedSize;
   const struct {
     std::vector<size_t> offsets;
     bool is_repairable;
   } test_cases[] = {
       {{data_offset + 500'000, data_offset + 500'000 + kMaxRepairableSize - 1}, true},
       {{data_offset + 100, data_offset + 100 + kParitySize + 1}, false},
-      {{data_offset - 28 - FramePrefix::kEncodedSize}, false},
+      {{prefix_copy_offset}, true},
+      {{prefix_copy_offset, prefix_copy_offset - kPrefixGapSize - 1}, false},
   };
   for (const auto& [offsets, is_repairable] : test_cases) {
     SCOPED_TRACE(offsets.front());

@@ -1,4 +1,5 @@
 #include "backup/backup_format.h"
+#include "backup/frame_parity.h"
 #include "backup/transfer_fixture.h"
 #include "storage/random_workload.h"
 
@@ -85,7 +86,8 @@ TEST_F(IncrementalBackupTest, HoldsOnlyChangedBlocksAndKeepsTruncatedDataOut) {
   back_up("tuesday", "monday");
   back_up("since_sunday", "sunday");
   for (const char* name : {"monday", "tuesday", "since_sunday"}) {
-    EXPECT_LT(fs::file_size(get_path(name)), 32 << 10) << name;
+    // The parity, and the copies of four prefixes, do not depend on the changes.
+    EXPECT_LT(fs::file_size(get_path(name)), (20 << 10) + kParitySize + 4 * kPrefixGapSize) << name;
   }
   EXPECT_EQ(restore_and_describe({"monday", "tuesday", "sunday"}), expected);
   EXPECT_EQ(restore_and_describe({"sunday", "since_sunday"}), expected);
@@ -288,8 +290,9 @@ TEST_F(IncrementalBackupTest, ABaseFromAnotherHistoryAtAnEqualPositionGivesAFull
                                                           FramePrefix::kEncodedSize)}(header));
   header.cursor.position = write_blocking(*open_store(), file_id, 10'000, "new");
   const std::string payload = encode_xdr(header, BackupLineage{});
-  const std::string prefix = encode_value(FramePrefix{
-      FrameKind::kHeader, static_cast<uint32_t>(payload.size()), 0, compute_checksum(payload)});
+  const std::string prefix =
+      encode_value(FramePrefix{FrameKind::kHeader, static_cast<uint32_t>(payload.size()),
+                               kPrefixCopyMark, compute_checksum(payload)});
   const std::string frame = prefix + encode_value(compute_checksum(prefix)) + payload;
   write_text_file(get_path("monday"),
                   contents.replace(kBackupSignature.size(), frame.size(), frame));

@@ -25,13 +25,12 @@ The XOR of a damaged payload, folded at 8 KiB, is the error pattern of any burst
 So the reader applies it at each multiple of 4 KiB until the payload's checksum matches: at most 512 hashes of the frame, and only after damage.
 No further checksums are stored.
 
-The end frame is written twice, 4 KiB apart. The second has a mark, because a reader that has skipped one damaged prefix must know
-whether that was the first end frame or a data frame. Telling them apart by the distance would take a format 3 data frame of exactly 4,096 bytes for an end frame,
-and lose it silently.
+The first version wrote only the end frame twice, and lost a data frame to damage in its 32-byte prefix. A tester then showed that one sector
+across the boundary of two copies of a rows frame hit the payload of one and the prefix of the other, so that nothing restored. Our sweep of sectors had begun after the rows.
+Now every prefix after the header's copy is written twice, 4 KiB apart, for 0.4% more. That one rule covers the rows, the data and the end.
 
-- **Limit:** Damage to a data frame's 32-byte prefix, or in two distant parts of a frame, loses that frame, with a clear error. Any
-  redundancy of a bounded size has such a limit.
+- **Limit:** Damage in two distant parts of a frame loses that frame, with a clear error. Any redundancy of a bounded size has such a limit.
 - **Wrong guess:** The parity of a payload under 8 KiB is a copy of it, so two scripts that searched for their record found it twice.
   They, and a third, now flip two bits 8 KiB apart, so that they still reach the path for lost frames.
-- **Tests:** `DamageWithinOneSectorLosesDataOnlyInThePrefixOfItsFrame` damages each byte, and 4 KiB at every 13th offset from the data frame on.
+- **Tests:** `DamageWithinOneSectorLosesNothing` damages each byte, and 4 KiB at every 13th offset.
   `damaged_backup_row_restores_nothing --data` passes.

@@ -16,3 +16,12 @@
 - **Cost:** Others lose a directory whose default ACL lets them only read. Each such file is reported with both modes. One `statx` more for each file.
 - **Limit:** No mode stops the owner from changing an immutable file's mode, or anybody who may write its directory from removing it.
 - **Tests:** `SourcePermissionsTest`, `ARepeatedImportAppliesOrReportsANewMode`, and the three cases. All three show the fault on 0.4.0.
+
+## What a tester found in that fix
+
+| ID | Fault | Fix |
+|---|---|---|
+| 15.2 | Two links had become separate files, and the new mode of one went to both. | A stored file stands for one source inode. Only a file with one name changes in place. |
+| 15.3 | Without `--overwrite`, an existing subdirectory got the source's wider mode. | It is a problem, and its subtree is left out. A new directory is created with its final permissions, so an interrupted import still resumes. |
+| 15.4 | The attribute calls used the full path, so files beyond `PATH_MAX` were left out. | They go through the directory's descriptor. |
+| 15.5 | A file that changed through a mapping was stored as a mix of versions. | It is read twice. `F_SETLEASE` would avoid that, but refuses every file that is merely open, and every file on NFS without a delegation. |

@@ -50,7 +50,7 @@ def check_import(workspace):
     process = start_stopped_command(
         workspace,
         ["import", source_directory, "--data-dir", server.data_directory],
-        STOP_AT_PATH=os.path.dirname(old_path),
+        STOP_AT_PATH=os.path.dirname(new_path),
     )
     if not IS_CONTROL:
         replace_file(workspace, old_path, new_path)

@@ -2,6 +2,7 @@
 // the extended attributes of the path STOP_AT_PATH.
 // With STOP_AT_READ, it stops at its first read of 1 MiB after it has sent 2 MiB.
 #define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
+#include <limits.h>
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
@@ -41,6 +42,8 @@ ssize_t preadv2(int descriptor, const struct iovec* vectors, int count, off_t of
 
 ssize_t llistxattr(const char* path, char* list, size_t size) {
   const char* stop_path = getenv("STOP_AT_PATH");
-  if (stop_path != NULL && strcmp(path, stop_path) == 0) raise(SIGSTOP);
+  char real_path[PATH_MAX];
+  if (stop_path != NULL && realpath(path, real_path) != NULL && strcmp(real_path, stop_path) == 0)
+    raise(SIGSTOP);
   return syscall(SYS_llistxattr, path, list, size);
 }
