@@ -82,6 +82,14 @@ bool FenceFilter::has_stale_request(pid_t thread_id) {
   return fence_.has_stale_request(thread_id);
 }
 
+bool FenceFilter::may_finish_open(pid_t thread_id, client::Access access) {
+  if (access != client::Access::kRead) return !has_stale_request(thread_id);
+  std::unique_lock lock{mutex_};
+  const bool is_stale = fence_.has_stale_read_only_open(thread_id);
+  lock.unlock();
+  return !is_stale || is_in_read_only_call(thread_id);
+}
+
 bool FenceFilter::has_change_before(fuse_ino_t node_id, TimePoint time) {
   const std::lock_guard lock{mutex_};
   return fence_.has_change_before(node_id, time);
@@ -99,6 +107,11 @@ void FenceFilter::add_description(uint64_t file_handle, std::shared_ptr<Inode> i
   const std::lock_guard lock{mutex_};
   file_handles_by_inode_[inode.get()].insert(file_handle);
   descriptions_[file_handle] = {std::move(inode), std::move(file)};
+}
+
+void FenceFilter::cancel_description(uint64_t file_handle) {
+  const std::lock_guard lock{mutex_};
+  remove_description(file_handle);
 }
 
 void FenceFilter::record_close(const FenceRequest& request, uint64_t owner_id) {

@@ -40,9 +40,14 @@ class FenceFilter final : public RequestFilter {
   [[nodiscard]] bool finish_request(uint64_t unique_id, const void* result) override;
   /// Whether the thread's pending change or open for writing began before the loss of a lock.
   [[nodiscard]] bool has_stale_request(pid_t thread_id);
+  /// False if the thread's pending OPEN began before the loss of a lock and can lead to a change.
+  /// The fence can end before that change arrives, such as the SETATTR for O_TRUNC.
+  [[nodiscard]] bool may_finish_open(pid_t thread_id, client::Access access);
 
   /// Call before the reply that creates the open file description `file_handle`.
   void add_description(uint64_t file_handle, std::shared_ptr<Inode> inode, client::File file);
+  /// Call instead of that reply if the open fails.
+  void cancel_description(uint64_t file_handle);
   /// Call before requesting a lock through the description.
   void record_lock_request(uint64_t file_handle, const client::File& file, client::LockOwner owner);
   /// For a lock that was just granted. True means that it is being released, and the call must

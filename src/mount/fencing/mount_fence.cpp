@@ -61,6 +61,14 @@ bool MountFence::has_stale_request(pid_t thread_id) const {
   });
 }
 
+bool MountFence::has_stale_read_only_open(pid_t thread_id) const {
+  return std::ranges::any_of(pending_requests_, [&](const auto& entry) {
+    const PendingRequest& pending = entry.second;
+    return pending.is_stale && pending.request.thread_id == thread_id &&
+           pending.request.kind == RequestKind::kReadOnlyOpen;
+  });
+}
+
 bool MountFence::has_change_before(uint64_t node_id, TimePoint time) const {
   return std::ranges::any_of(pending_requests_, [&](const auto& entry) {
     const PendingRequest& pending = entry.second;

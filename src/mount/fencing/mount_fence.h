@@ -19,6 +19,8 @@ enum class RequestKind {
   kRead,
   /// A step of a path's resolution, which a change may follow in the same system call.
   kPathLookup,
+  /// The kernel omits O_TRUNC, so a truncation may follow in the same system call.
+  kReadOnlyOpen,
   kWritableOpen,
   /// Of the mode, owner or times. The kernel does not name the descriptor of such a call.
   kAttributeChange,
@@ -27,7 +29,7 @@ enum class RequestKind {
 
 [[nodiscard]] constexpr bool is_refused_by_fence(RequestKind kind) {
   return kind != RequestKind::kRelease && kind != RequestKind::kRead &&
-         kind != RequestKind::kPathLookup;
+         kind != RequestKind::kPathLookup && kind != RequestKind::kReadOnlyOpen;
 }
 
 struct FenceRequest {
@@ -84,6 +86,7 @@ class MountFence {
   [[nodiscard]] std::optional<PendingRequest> finish_request(uint64_t request_id);
   /// Whether a change or an open for writing of the thread has been pending since before a loss.
   [[nodiscard]] bool has_stale_request(pid_t thread_id) const;
+  [[nodiscard]] bool has_stale_read_only_open(pid_t thread_id) const;
   [[nodiscard]] bool has_change_before(uint64_t node_id, TimePoint time) const;
   /// Each pending change of the file, or of any file without `node_id`, keeps a copy of `waiter`.
   void add_change_waiter(std::optional<uint64_t> node_id, const std::shared_ptr<void>& waiter);

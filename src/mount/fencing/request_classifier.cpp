@@ -30,7 +30,7 @@ uint64_t get_file_handle(const fuse_in_header& header) {
 
 RequestKind get_open_kind(uint32_t flags) {
   if ((flags & O_TRUNC) != 0) return RequestKind::kChange;
-  return (flags & O_ACCMODE) == O_RDONLY ? RequestKind::kRead : RequestKind::kWritableOpen;
+  return (flags & O_ACCMODE) == O_RDONLY ? RequestKind::kReadOnlyOpen : RequestKind::kWritableOpen;
 }
 
 RequestKind get_kind(const fuse_in_header& header) {

@@ -92,10 +92,11 @@ void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_
   const OpenHandle& handle = files_.get_handle(info);
   if (!allows_shared_mappings_ || !has_exclusive_lock(inode, handle) ||
       inodes_.list_mapped_inodes().empty()) {
-    return finish_release(request, inode, info);
+    close_description(inode, info);
+    return static_cast<void>(fuse_reply_err(request, 0));
   }
   // No FLUSH precedes this request if a mapping was the description's last use. After a failure,
-  // `finish_release` discards the stores, and their processes are told.
+  // `close_description` discards the stores, and their processes are told.
   inode.pending_releases.begin_release();
   const WriteBackCall call{.thread = {getpid(), getpid()},
                            .mappable_time = TimePoint::max(),
@@ -104,13 +105,14 @@ void FileSystem::release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_
   write_back_pages(call, inode,
                    [=, this, file = inode.shared_from_this(), info = *info](int /*error_number*/) {
                      client_.call_after({}, [=, this] {
-                       finish_release(request, *file, &info);
+                       close_description(*file, &info);
+                       fuse_reply_err(request, 0);
                        file->pending_releases.end_release();
                      });
                    });
 }
 
-void FileSystem::finish_release(fuse_req_t request, Inode& inode, const fuse_file_info* info) {
+void FileSystem::close_description(Inode& inode, const fuse_file_info* info) {
   const auto handle = files_.remove_handle(info);
   revalidator_.remove_handle(*handle, inode);
   inode.writable_files.remove_file(handle->file);
@@ -142,7 +144,6 @@ void FileSystem::finish_release(fuse_req_t request, Inode& inode, const fuse_fil
   description_locks_->remove_description(info->fh);
   if (handle->flock_file) handle->flock_file->close_async(log_close_failure);
   handle->file.close_async(log_close_failure);
-  fuse_reply_err(request, 0);
 }
 
 }  // namespace rangefs::mount

@@ -43,6 +43,7 @@ struct DirectoryStream {
 /// Each handler runs on the RequestLoop's thread, never blocks, and causes exactly one reply.
 class FileSystem {
  public:
+  /// `mountpoint` is a canonical path.
   FileSystem(client::Client& client, const client::Node& root, PageInvalidator& invalidator,
              const std::string& mountpoint, bool allows_shared_mappings)
       : client_(client),
@@ -190,6 +191,10 @@ class FileSystem {
   void detach_if_revoked(const client::Handle& file);
   /// `open_token` is from `Revalidator::begin_open`.
   void finish_open(const Open& open, client::File file, uint64_t open_token);
+  /// Replies to the OPEN that has created the description `info`, or closes that and fails with EIO
+  /// if the fence refuses the reply. For any thread.
+  void reply_open(fuse_req_t request, Inode& inode, const fuse_file_info& info,
+                  client::Access access, bool is_cached);
 
   // file_operations.cpp
   void read_file(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
@@ -197,7 +202,7 @@ class FileSystem {
   void sync_file(fuse_req_t request, fuse_ino_t node_id, int is_data_only, fuse_file_info* info);
   void release_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
 
-  void finish_release(fuse_req_t request, Inode& inode, const fuse_file_info* info);
+  void close_description(Inode& inode, const fuse_file_info* info);
   /// Replies to an FSYNC or FLUSH. Their calls use no inode or handle, and can complete after the
   /// exit of a caller that is killed while the server is unreachable.
   std::shared_ptr<CompletionGroup> make_commit_reply(fuse_req_t request, const client::File& file);

@@ -87,8 +87,9 @@ void FileSystem::send_open(const std::shared_ptr<Open>& open) {
   const bool is_create = !open->name.empty();
   const auto callback = [=, this](client::Result<client::File> file) {
     interrupts_.finish_request(ticket);
-    // Its mappings would bypass the fence, which admits every write-back.
-    if (file && open->options.access == client::Access::kReadWrite &&
+    // Its mappings would bypass the fence, which admits every write-back. For an OPEN, see
+    // `reply_open`.
+    if (file && is_create && open->options.access == client::Access::kReadWrite &&
         fence_.has_stale_request(open->thread.thread_id)) {
       file->close_async([](const client::Result<void>& /*result*/) {});
       file = tl::make_unexpected(client::Error{.code = client::ErrorCode::kLockLost});
@@ -165,8 +166,8 @@ void FileSystem::finish_open(const Open& open, client::File file, uint64_t open_
   // A CREATE keeps its directory locked, which the refresh can need.
   if (has_missed_size && !is_create) {
     const auto reply = std::make_shared<CompletionGroup>(
-        [request = open.request, file_handle = info.fh, is_cached](int /*error_number*/) {
-          KernelChannel::reply_open(request, file_handle, nullptr, is_cached);
+        [=, this, request = open.request, access = handle.access, &inode](int /*error_number*/) {
+          reply_open(request, inode, info, access, is_cached);
         });
     return invalidator_.run_task(
         inode.node_id,
@@ -176,7 +177,20 @@ void FileSystem::finish_open(const Open& open, client::File file, uint64_t open_
         [](bool /*is_refreshed*/) {});
   }
   if (has_missed_size) revalidator_.start_refresh(inode);
-  KernelChannel::reply_open(open.request, info.fh, is_create ? &entry : nullptr, is_cached);
+  if (is_create) return KernelChannel::reply_open(open.request, info.fh, &entry, is_cached);
+  reply_open(open.request, inode, info, handle.access, is_cached);
+}
+
+void FileSystem::reply_open(fuse_req_t request, Inode& inode, const fuse_file_info& info,
+                            client::Access access, bool is_cached) {
+  if (fence_.may_finish_open(fuse_req_ctx(request)->pid, access)) {
+    return KernelChannel::reply_open(request, info.fh, nullptr, is_cached);
+  }
+  client_.call_after({}, [=, this, &inode] {
+    fence_.cancel_description(info.fh);
+    close_description(inode, &info);
+    fuse_reply_err(request, EIO);
+  });
 }
 
 }  // namespace rangefs::mount
