@@ -17,6 +17,7 @@
 #include "mount/fuse/kernel_channel.h"
 #include "mount/fuse/request_loop.h"
 #include "mount/handlers/file_system.h"
+#include "mount/mount_replacement.h"
 #include "mount/mountpoint.h"
 #include "mount/process/process_tree.h"
 #include "mount/suspend_monitor.h"
@@ -96,6 +97,39 @@ tl::expected<void, std::string> restrict_symlinks(const MountOptions& options,
       fmt::format("option nosymfollow: {}", std::generic_category().message(errno)));
 }
 
+/// Mounts `session` at the canonical path `path`, and returns the owner of that directory.
+tl::expected<uid_t, std::string> create_mount(fuse_session* session, const MountOptions& options,
+                                              const std::filesystem::path& path) {
+  auto owner_id = check_mountpoint(path);
+  if (!owner_id) return owner_id;
+  if (fuse_session_mount(session, options.mountpoint.c_str()) != 0) {
+    return tl::make_unexpected(fmt::format("cannot mount at {}", options.mountpoint));
+  }
+  if (const auto restricted = restrict_symlinks(options, path); !restricted) {
+    fuse_session_unmount(session);
+    return tl::make_unexpected(restricted.error());
+  }
+  return owner_id;
+}
+
+/// Like `create_mount`, in place of the dead mount at `path`.
+tl::expected<uid_t, std::string> replace_dead_mount(fuse_session* session,
+                                                    const MountOptions& options,
+                                                    const std::filesystem::path& path) {
+  const auto lock = lock_mount_replacement();
+  if (!lock) return tl::make_unexpected(lock.error());
+  // A mount without a record may have had locks.
+  if (const auto device = read_device_number(path.c_str())) {
+    const auto record = MountRecord::create(path, *device);
+    if (!record) return tl::make_unexpected(record.error());
+  }
+  uid_t owner_id = 0;
+  const auto replaced = replace_mount(path, [&] {
+    return create_mount(session, options, path).map([&](uid_t user_id) { owner_id = user_id; });
+  });
+  return replaced.map([&] { return owner_id; });
+}
+
 /// libfuse unmounts whatever is at the path, unless the connection's descriptor reports an error.
 /// Replacing that descriptor with a broken pipe ends the connection, and leaves the path alone.
 void close_connection(fuse_session* session) {
@@ -134,8 +168,10 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   // Once mounted, the resolution of a "." in the path would wait for the request loop.
   const auto canonical_path = resolve_mountpoint(options.mountpoint);
   if (!canonical_path) return tl::make_unexpected(canonical_path.error());
-  const auto owner_id = prepare_mountpoint(*canonical_path);
-  if (!owner_id) return tl::make_unexpected(owner_id.error());
+  if (!has_dead_mount(*canonical_path)) {
+    const auto checked = check_mountpoint(*canonical_path);
+    if (!checked) return tl::make_unexpected(checked.error());
+  }
   std::signal(SIGPIPE, SIG_IGN);
   raise_priority();  // Before any thread starts.
   // No process has a lock before the file system exists, or after the client has shut down.
@@ -187,23 +223,22 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   {
     std::optional<KernelChannel> channel;
     PageInvalidator invalidator;
-    FileSystem file_system(client, *root, invalidator, options.mountpoint,
+    FileSystem file_system(client, *root, invalidator, *canonical_path,
                            options.allows_shared_mappings);
     session = create_session(options, file_system);
     if (!session) return tl::make_unexpected("invalid mount option");
-    if (fuse_session_mount(session.get(), options.mountpoint.c_str()) != 0) {
-      return tl::make_unexpected(fmt::format("cannot mount at {}", options.mountpoint));
-    }
+    const bool is_replacement = has_dead_mount(*canonical_path);
+    const auto owner_id = (is_replacement ? replace_dead_mount : create_mount)(
+        session.get(), options, *canonical_path);
+    if (!owner_id) return tl::make_unexpected(owner_id.error());
     device = read_device_number(canonical_path->c_str());
-    if (!device) {
-      fuse_session_unmount(session.get());
-      return tl::make_unexpected(fmt::format("cannot read the device of {}", options.mountpoint));
-    }
-    const auto record = restrict_symlinks(options, *canonical_path).and_then([&] {
-      return register_mount(*canonical_path, *device, *owner_id, file_system.get_fence());
-    });
+    const auto record =
+        device
+            ? register_mount(*canonical_path, *device, *owner_id, file_system.get_fence())
+            : tl::make_unexpected(fmt::format("cannot read the device of {}", options.mountpoint));
     if (!record) {
-      fuse_session_unmount(session.get());
+      // A replacement stays as a dead mount, so that its programs do not reach the directory.
+      if (!is_replacement) fuse_session_unmount(session.get());
       return tl::make_unexpected(record.error());
     }
     file_system.get_size_refresher().set_device(*device);

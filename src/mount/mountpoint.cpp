@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <mntent.h>
-#include <sys/mount.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -24,7 +23,7 @@ tl::unexpected<std::string> make_mountpoint_error(const fs::path& path, std::str
 }
 
 bool has_rangefs_mount(const fs::path& mountpoint) {
-  const std::unique_ptr<FILE, int (*)(FILE*)> table{setmntent("/proc/self/mounts", "re"),
+  const std::unique_ptr<FILE, int (*)(FILE*)> table{setmntent("/proc/thread-self/mounts", "re"),
                                                     endmntent};
   while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
     if (entry->mnt_dir == mountpoint && std::string_view{entry->mnt_type} == "fuse.rangefs") {
@@ -56,18 +55,14 @@ bool has_running_mount(const fs::path& path) {
          });
 }
 
-tl::expected<uid_t, std::string> prepare_mountpoint(const fs::path& mountpoint) {
+bool has_dead_mount(const fs::path& mountpoint) {
   std::error_code error;
   // Unlike stat, statfs is never answered from the kernel's cache.
   std::ignore = fs::space(mountpoint, error);
-  if (error == std::errc::not_connected || error == std::errc::connection_aborted) {
-    // A mount without a record may have had locks.
-    if (const auto device = read_device_number(mountpoint.c_str())) {
-      const auto record = MountRecord::create(mountpoint, *device);
-      if (!record) return tl::make_unexpected(record.error());
-    }
-    umount2(mountpoint.c_str(), MNT_DETACH);
-  }
+  return error == std::errc::not_connected || error == std::errc::connection_aborted;
+}
+
+tl::expected<uid_t, std::string> check_mountpoint(const fs::path& mountpoint) {
   struct stat status {};
   if (stat(mountpoint.c_str(), &status) != 0) {
     return make_mountpoint_error(mountpoint, std::strerror(errno));

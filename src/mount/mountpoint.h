@@ -16,11 +16,13 @@ namespace rangefs::mount {
 /// Whether a process of root or this user serves a mount at `path`. Sends it no request.
 [[nodiscard]] bool has_running_mount(const std::filesystem::path& path);
 
-/// Detaches the remains of a killed mount process, which would otherwise block every restart. Fails
-/// if a running rangefs mount is at the canonical path `mountpoint`: programs would have
-/// descriptors of both mounts, and a lock on one does not cover the files of the other. Returns the
-/// owner of the directory.
-[[nodiscard]] tl::expected<uid_t, std::string> prepare_mountpoint(
+/// Whether the mount at `mountpoint` has lost its process.
+[[nodiscard]] bool has_dead_mount(const std::filesystem::path& mountpoint);
+
+/// Returns the owner of the directory at the canonical path `mountpoint`. Fails if a rangefs mount
+/// is there: programs would have descriptors of both mounts, and a lock on one does not cover the
+/// files of the other.
+[[nodiscard]] tl::expected<uid_t, std::string> check_mountpoint(
     const std::filesystem::path& mountpoint);
 
 }  // namespace rangefs::mount

@@ -52,11 +52,10 @@ bool read_cached_status(const std::string& path, struct statx& status) {
 
 }  // namespace
 
-SizeRefresher::SizeRefresher(client::Client& client, InodeTable& inodes,
-                             const std::string& mountpoint)
+SizeRefresher::SizeRefresher(client::Client& client, InodeTable& inodes, std::string mountpoint)
     : client_(client),
       inodes_(inodes),
-      mountpoint_(std::filesystem::weakly_canonical(mountpoint)),
+      mountpoint_(std::move(mountpoint)),
       directory_name_(make_random_name()) {
   directory_->node_id = reinterpret_cast<fuse_ino_t>(directory_.get());
   directory_->directory_id = 0;

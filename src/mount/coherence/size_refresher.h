@@ -18,8 +18,8 @@ class SizeRefresher {
   /// Must not block. The kernel keeps an inode locked until the one call of `unlock`.
   using LockedAction = std::function<void(const std::function<void()>& unlock)>;
 
-  /// Construct before mounting at `mountpoint`.
-  SizeRefresher(client::Client& client, InodeTable& inodes, const std::string& mountpoint);
+  /// `mountpoint` is a canonical path.
+  SizeRefresher(client::Client& client, InodeTable& inodes, std::string mountpoint);
 
   /// Of the mount. Call it before the first request.
   void set_device(dev_t device) { device_ = device; }

@@ -72,6 +72,15 @@ tl::expected<UniqueFd, std::string> open_record_directory() {
   return {std::move(directory)};
 }
 
+tl::expected<UniqueFd, std::string> lock_mount_replacement() {
+  const fs::path path = get_directory_path(geteuid()) / "replacement.lock";
+  UniqueFd file{open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)};
+  if (!file || flock(file.get(), LOCK_EX) != 0) {
+    return make_record_error(path.native(), std::strerror(errno));
+  }
+  return {std::move(file)};
+}
+
 tl::expected<MountRecord, std::string> MountRecord::create(const fs::path& mountpoint,
                                                            dev_t device) {
   const std::string boot_id = read_boot_id();

@@ -17,6 +17,10 @@ namespace rangefs::mount {
 /// directory from systemd-tmpfiles. The error is a message for the user.
 [[nodiscard]] tl::expected<UniqueFd, std::string> open_record_directory();
 
+/// Waits until no other process of this user replaces a mount, and excludes them until the
+/// descriptor is closed. The error is a message for the user.
+[[nodiscard]] tl::expected<UniqueFd, std::string> lock_mount_replacement();
+
 /// A symbolic link to a mountpoint, whose name identifies one file system that was mounted there:
 /// the boot, the device number, and the inode number of /sys/class/bdi/DEVICE. That entry survives
 /// SIGKILL and a lazy unmount, and ends with the last reference to the file system. A later file

@@ -23,4 +23,14 @@ std::vector<std::string> list_mountpoints(dev_t device) {
   return paths;
 }
 
+bool is_shared_mount(uint64_t mount_id) {
+  const std::string prefix = fmt::format("{} ", mount_id);
+  std::ifstream table("/proc/self/mountinfo");
+  for (std::string line; std::getline(table, line);) {
+    // The optional fields precede the separator.
+    if (line.starts_with(prefix)) return line.find(" shared:") < line.find(" - ");
+  }
+  return false;
+}
+
 }  // namespace rangefs::mount
