@@ -229,16 +229,17 @@ uint64_t BlockFiles::get_prepared_size() const {
 void BlockFiles::discard_blocks(DataExtent extent) {
   const uint64_t end_offset = std::min(extent.offset + extent.length, kMaxFileCount * kFileSize);
   const std::lock_guard lock{preparation_mutex_};
-  if (end_offset == kMaxFileCount * kFileSize) {
-    prepared_end_offset_ = std::min(prepared_end_offset_.load(), extent.offset);
-    preparation_start_offset_ = extent.offset + 8 * kPreparedSize;
-  }
   for (uint64_t offset = extent.offset, size = 0; offset < end_offset; offset += size) {
     size = std::min(end_offset - offset, kFileSize - offset % kFileSize);
     if (const File* file = find_file(offset)) {
       fallocate(file->descriptor.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                 offset % kFileSize, size);
     }
+  }
+  // The prepared space must count as available until the file system has it back.
+  if (end_offset == kMaxFileCount * kFileSize) {
+    prepared_end_offset_ = std::min(prepared_end_offset_.load(), extent.offset);
+    preparation_start_offset_ = extent.offset + 8 * kPreparedSize;
   }
 }
 

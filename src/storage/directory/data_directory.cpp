@@ -71,15 +71,17 @@ class DataDirectory final : public Disk {
   [[nodiscard]] std::string get_name() const override { return path_; }
 
   IoResult<SpaceUsage> query_space() override {
+    // That space may return to the file system during the query.
+    const uint64_t prepared_size = block_files_->get_prepared_size();
     struct statvfs status {};
     if (fstatvfs(directory_.get(), &status) != 0) {
       return make_system_error(errno, "query the space of", path_.native());
     }
     // File systems without an inode limit report 0 inodes.
-    return SpaceUsage{
-        .total_bytes = status.f_blocks * status.f_frsize,
-        .available_bytes = status.f_bavail * status.f_frsize + block_files_->get_prepared_size(),
-        .available_file_count = status.f_files == 0 ? UINT32_MAX : status.f_favail};
+    return SpaceUsage{.total_bytes = status.f_blocks * status.f_frsize,
+                      .available_bytes = status.f_bavail * status.f_frsize +
+                                         std::max(prepared_size, block_files_->get_prepared_size()),
+                      .available_file_count = status.f_files == 0 ? UINT32_MAX : status.f_favail};
   }
 
   IoResult<> resize_reserve(uint64_t byte_count) override {

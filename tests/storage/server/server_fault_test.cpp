@@ -231,7 +231,10 @@ TEST_F(SmallDiskTest, AcceptsRepeatedOverwritesThatExceedTheFreeSpace) {
   const auto client = connect_client(*server_);
   const auto ledger = client->open("ledger", {.creation = client::Creation::kCreateNew}).value();
   const std::vector<std::byte> data(10 << 20, std::byte{7});
-  for (int count = 0; count < 20; ++count) ASSERT_TRUE(ledger.write(0, data)) << "count=" << count;
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_TRUE(ledger.write(0, data))
+        << "count=" << count << " " << server_->get_process().get_output();
+  }
 }
 
 TEST_F(SmallDiskTest, AFullDiskRefusesWritesButKeepsServingLocksAndDeletions) {
