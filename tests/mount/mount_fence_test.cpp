@@ -96,6 +96,14 @@ TEST_F(MountFenceTest, RevokedCallersAndDescriptionsCanOnlyRelease) {
       {.kind = RequestKind::kRelease, .file_handle = kFileHandle, .is_caller_revoked = true}));
 }
 
+TEST_F(MountFenceTest, AdmitsTheNameLookupOfARevokedCaller) {
+  for (const uint32_t opcode : {FUSE_LOOKUP, FUSE_GETATTR, FUSE_READLINK}) {
+    FenceRequest request = classify_request(RawRequest{opcode}.header);
+    request.is_caller_revoked = true;
+    EXPECT_EQ(admit_request(request), opcode == FUSE_LOOKUP) << "opcode=" << opcode;
+  }
+}
+
 TEST_F(MountFenceTest, AWaiterOutlastsThePendingChanges) {
   ASSERT_TRUE(admit_request({.kind = RequestKind::kPathLookup, .node_id = 1}));
   ASSERT_TRUE(admit_request({.node_id = 2}));

@@ -1,6 +1,7 @@
 #include "mount/fencing/fence_filter.h"
 
 #include <poll.h>
+#include <sched.h>
 #include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 
@@ -49,7 +50,10 @@ bool FenceFilter::admit_request(const fuse_in_header& header) {
   } else if (header.opcode == FUSE_RELEASE) {
     remove_description(request.file_handle);
   }
-  if (is_refused_by_fence(request.kind)) check_predecessors();
+  if (is_refused_by_fence(request.kind)) {
+    if (take_stale_call(request.thread_id)) return false;
+    check_predecessors();
+  }
   finish_revocations();
   request.is_caller_revoked = is_revoked_thread(request.thread_id);
   request.may_use_lost_description = request.kind == RequestKind::kAttributeChange &&
@@ -57,24 +61,37 @@ bool FenceFilter::admit_request(const fuse_in_header& header) {
   return fence_.admit_request(request, BootClock::now());
 }
 
-bool FenceFilter::finish_request(uint64_t unique_id, const void* result) {
+int FenceFilter::finish_request(uint64_t unique_id, const void* result) {
   std::unique_lock lock{mutex_};
   // Its waiters run when it is destroyed.
   const auto pending = fence_.finish_request(unique_id);
   lock.unlock();
-  if (!pending || !pending->is_stale || pending->request.kind != RequestKind::kPathLookup) {
-    return true;
-  }
+  if (!pending || !pending->is_stale || pending->request.kind != RequestKind::kPathLookup) return 0;
   // The fence can end before the change that follows this lookup arrives.
   const FenceRequest& request = pending->request;
-  if (is_thread_of(getpid(), request.thread_id) || is_in_read_only_call(request.thread_id)) {
-    return true;
+  if (is_thread_of(getpid(), request.thread_id)) return 0;
+  const SystemCall call = read_system_call(request.thread_id);
+  if (is_read_only_call(call)) return 0;
+  if (!request.is_name_lookup) return EIO;
+  if (call.number != SystemCall::kUnknown) {
+    const std::lock_guard call_lock{mutex_};
+    absl::erase_if(stale_call_by_thread_id_,
+                   [](const auto& entry) { return sched_getscheduler(entry.first) < 0; });
+    stale_call_by_thread_id_[request.thread_id] = call;
+    return 0;
   }
-  if (request.returns_entry && result != nullptr) {
-    const fuse_ino_t node_id = static_cast<const fuse_entry_out*>(result)->nodeid;
-    if (node_id != 0) inodes_.remove_references(node_id, 1);
-  }
-  return false;
+  const fuse_ino_t node_id =
+      result != nullptr ? static_cast<const fuse_entry_out*>(result)->nodeid : 0;
+  if (node_id != 0) inodes_.remove_references(node_id, 1);
+  // Of the errors of a revalidation, Linux 6.12 reports only this and EINTR, which programs retry.
+  return ENOMEM;
+}
+
+bool FenceFilter::take_stale_call(pid_t thread_id) {
+  const auto entry = stale_call_by_thread_id_.extract(thread_id);
+  if (!entry) return false;
+  const SystemCall call = read_system_call(thread_id);
+  return call == entry.mapped() || call.number == SystemCall::kUnknown;
 }
 
 bool FenceFilter::has_stale_request(pid_t thread_id) {
@@ -87,7 +104,7 @@ bool FenceFilter::may_finish_open(pid_t thread_id, client::Access access) {
   std::unique_lock lock{mutex_};
   const bool is_stale = fence_.has_stale_read_only_open(thread_id);
   lock.unlock();
-  return !is_stale || is_in_read_only_call(thread_id);
+  return !is_stale || is_read_only_call(read_system_call(thread_id));
 }
 
 bool FenceFilter::has_change_before(fuse_ino_t node_id, TimePoint time) {

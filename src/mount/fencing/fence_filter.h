@@ -8,6 +8,7 @@
 #include "mount/fencing/mount_fence.h"
 #include "mount/fencing/mount_record.h"
 #include "mount/fuse/kernel_channel.h"
+#include "mount/process/system_call.h"
 
 namespace rangefs::mount {
 
@@ -17,8 +18,8 @@ namespace rangefs::mount {
 /// after no process of the mount can change anything any more:
 ///
 /// 1. They count as lost, which fences the mount. All requests of that process fail with EIO until
-///    it exits, and so do those on the descriptions through which it has locked. Unlocks and closes
-///    still work.
+///    it exits, and so do those on the descriptions through which it has locked. Lookups, unlocks
+///    and closes still work.
 /// 2. The StoreFence is raised, until those descriptions are closed.
 /// 3. The changes in flight finish.
 ///
@@ -37,7 +38,7 @@ class FenceFilter final : public RequestFilter {
   void handle_lost_file(const client::Event& event);
 
   [[nodiscard]] bool admit_request(const fuse_in_header& header) override;
-  [[nodiscard]] bool finish_request(uint64_t unique_id, const void* result) override;
+  [[nodiscard]] int finish_request(uint64_t unique_id, const void* result) override;
   /// Whether the thread's pending change or open for writing began before the loss of a lock.
   [[nodiscard]] bool has_stale_request(pid_t thread_id);
   /// False if the thread's pending OPEN began before the loss of a lock and can lead to a change.
@@ -87,6 +88,8 @@ class FenceFilter final : public RequestFilter {
   void remove_lockers(size_t removed_count);
   void check_predecessors();
   void finish_revocations();
+  /// Whether the thread is still in its entry of `stale_call_by_thread_id_`, which this removes.
+  [[nodiscard]] bool take_stale_call(pid_t thread_id);
   [[nodiscard]] bool is_revoked_thread(pid_t thread_id) const;
   [[nodiscard]] bool has_lost_description(const Inode& inode) const;
   /// Call after each change of the fence's causes.
@@ -105,6 +108,8 @@ class FenceFilter final : public RequestFilter {
   std::vector<RevokedProcess> revoked_processes_;
   absl::flat_hash_map<uint64_t, Description> descriptions_;  ///< By file handle.
   absl::flat_hash_map<const Inode*, absl::flat_hash_set<uint64_t>> file_handles_by_inode_;
+  /// The system calls in which a LOOKUP was pending at a loss.
+  absl::flat_hash_map<pid_t, SystemCall> stale_call_by_thread_id_;
   size_t locker_count_ = 0;
   bool has_published_locker_ = false;
   bool is_report_scheduled_ = false;

@@ -37,7 +37,8 @@ std::vector<uint64_t> MountFence::list_lost_descriptions() const {
 
 bool MountFence::admit_request(const FenceRequest& request, TimePoint now) {
   if (request.kind == RequestKind::kRelease) return true;
-  if (request.is_caller_revoked || revoked_file_handles_.contains(request.file_handle)) {
+  if ((request.is_caller_revoked && !request.is_name_lookup) ||
+      revoked_file_handles_.contains(request.file_handle)) {
     return false;
   }
   if (request.kind == RequestKind::kRead) return true;

@@ -38,8 +38,9 @@ struct FenceRequest {
   pid_t thread_id = 0;
   uint64_t node_id = 0;
   uint64_t file_handle = 0;  ///< The open file description that it uses, or 0.
-  bool returns_entry =
-      false;  ///< For kPathLookup: its reply gives the kernel a reference to an inode.
+  /// A LOOKUP, which must not fail with EIO. Linux 6.12 would drop a known entry, detach the mounts
+  /// below it, and repeat the request.
+  bool is_name_lookup = false;
   /// An administrator has revoked the caller's process.
   bool is_caller_revoked = false;
   /// For kAttributeChange: the file has a description from before a revocation of the mount.

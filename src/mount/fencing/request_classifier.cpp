@@ -92,7 +92,7 @@ FenceRequest classify_request(const fuse_in_header& header) {
           .thread_id = static_cast<pid_t>(header.pid),
           .node_id = header.nodeid,
           .file_handle = get_file_handle(header),
-          .returns_entry = header.opcode == FUSE_LOOKUP};
+          .is_name_lookup = header.opcode == FUSE_LOOKUP};
 }
 
 }  // namespace rangefs::mount

@@ -36,8 +36,8 @@ KernelChannel::KernelChannel(fuse_session* session, RequestFilter& filter,
 
 KernelChannel::~KernelChannel() { instance = nullptr; }
 
-ssize_t KernelChannel::refuse_request(uint64_t unique_id) {
-  fuse_out_header reply{.len = sizeof reply, .error = -EIO, .unique = unique_id};
+ssize_t KernelChannel::refuse_request(uint64_t unique_id, int error_number) {
+  fuse_out_header reply{.len = sizeof reply, .error = -error_number, .unique = unique_id};
   iovec part{&reply, sizeof reply};
   return writer_.write_reply(unique_id, {&part, 1});
 }
@@ -63,7 +63,7 @@ ssize_t KernelChannel::read_request(int descriptor, void* buffer, size_t size,
     instance->kernel_minor_version_ = reinterpret_cast<const fuse_init_in*>(header + 1)->minor;
   }
   if (!instance->filter_.admit_request(*header)) {
-    instance->refuse_request(header->unique);
+    instance->refuse_request(header->unique, EIO);
     errno = EAGAIN;
     return -1;
   }
@@ -75,8 +75,9 @@ ssize_t KernelChannel::write_reply(int descriptor, iovec* parts, int part_count,
   // A notification has taken effect when its write returns, so it is never queued.
   const uint64_t unique_id = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique;
   if (unique_id == 0) return writev(descriptor, parts, part_count);
-  if (!instance->filter_.finish_request(unique_id, part_count > 1 ? parts[1].iov_base : nullptr)) {
-    return instance->refuse_request(unique_id);
+  const void* result = part_count > 1 ? parts[1].iov_base : nullptr;
+  if (const int error_number = instance->filter_.finish_request(unique_id, result)) {
+    return instance->refuse_request(unique_id, error_number);
   }
   const iovec& last_part = parts[part_count - 1];
   // The kernel sends no other request before it has the INIT reply.

@@ -17,8 +17,8 @@ class RequestFilter {
   virtual ~RequestFilter() = default;
   /// The request's arguments follow `header`. False makes it fail with EIO.
   [[nodiscard]] virtual bool admit_request(const fuse_in_header& header) = 0;
-  /// `result` is null if the reply has no body. False replaces the reply with EIO.
-  [[nodiscard]] virtual bool finish_request(uint64_t unique_id, const void* result) = 0;
+  /// `result` is null if the reply has no body. Returns 0, or an errno that replaces the reply.
+  [[nodiscard]] virtual int finish_request(uint64_t unique_id, const void* result) = 0;
 };
 
 /// Takes over libfuse's writes to /dev/fuse, to pass them to a ReplyWriter and to set flags that
@@ -41,7 +41,7 @@ class KernelChannel {
   static void invalidate_attributes(fuse_ino_t node_id);
 
  private:
-  ssize_t refuse_request(uint64_t unique_id);
+  ssize_t refuse_request(uint64_t unique_id, int error_number);
   void add_capabilities(fuse_init_out& init) const;
   static ssize_t read_request(int descriptor, void* buffer, size_t size, void* user_data);
   static ssize_t write_reply(int descriptor, iovec* parts, int part_count, void* user_data);

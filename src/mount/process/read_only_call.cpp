@@ -3,12 +3,9 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
-#include "mount/process/system_call.h"
-
 namespace rangefs::mount {
 
-bool is_in_read_only_call(pid_t thread_id) {
-  const SystemCall call = read_system_call(thread_id);
+bool is_read_only_call(const SystemCall& call) {
   switch (call.number) {
     case SYS_openat:
       return (call.arguments[2] & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY;

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <sys/types.h>
+#include "mount/process/system_call.h"
 
 namespace rangefs::mount {
 
-/// Whether the thread waits in a call that resolves a path and changes nothing, such as `stat` or a
-/// read-only `open`. False if this process may not trace the thread.
-[[nodiscard]] bool is_in_read_only_call(pid_t thread_id);
+/// Whether `call` resolves a path and changes nothing. False for an unknown call.
+[[nodiscard]] bool is_read_only_call(const SystemCall& call);
 
 }  // namespace rangefs::mount

@@ -15,6 +15,8 @@ struct SystemCall {
   int number = kUnknown;
   std::array<uint64_t, 6> arguments{};
   bool is_32_bit = false;  ///< The size of the pointers in the caller's memory.
+
+  bool operator==(const SystemCall&) const = default;
 };
 
 /// The call in which the thread waits. Its number is kUnknown if this process may not trace the
