@@ -4,10 +4,12 @@
 The process has two descriptors of the file. With --control the close precedes the wait.
 By default the waiter's descriptor is closed: its call fails, and must leave no lock.
 With --mapping the other one is closed: the lock's final close must write a mapping back.
-With --signal the wait on the closed one ends, by the close or else by a signal: a lock that a third
-thread was granted through the other descriptor after the close must stay.
+With --other-lock the close ends the wait: a lock that a third thread was granted through the other
+descriptor after the close must stay.
+With --signal a third descriptor is closed, and a signal ends the wait: that lock must stay too.
 With --duplicate the closed descriptor has a duplicate, which keeps its description open.
-With --untraceable the process is outside the mount's PID namespace. --signal implies that.
+With --untraceable the process is outside the mount's PID namespace. --other-lock and
+--signal imply that.
 With --close-duplicate only a duplicate is closed: the call must succeed, and keep its lock.
 """
 
@@ -80,33 +82,46 @@ def check_write_back(deployment, worker, holder):
 
 
 def check_other_lock(deployment, worker, holder):
+    has_signal = "--signal" in sys.argv
     set_lock(holder, fcntl.F_WRLCK, 1, 1)
-    worker.check_code("import threading; signal.signal(signal.SIGUSR1, lambda *_: None)")
+    # Python's fcntl repeats an interrupted call.
+    worker.check_code(f"""
+import ctypes, errno, struct, threading
+signal.signal(signal.SIGUSR1, lambda *_: None)
+third = os.open({deployment.mounts[0] / 'guard'!r}, os.O_RDWR)
+outcomes = []
+def lock_second():
+    request = struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 1, 1, 0)
+    ctypes.CDLL(None, use_errno=True).fcntl(second, fcntl.F_SETLKW, request)
+    outcomes.append(errno.errorcode.get(ctypes.get_errno()))
+thread = threading.Thread(target=lock_second)
+""")
     start_wait(deployment, worker, "first")
     if IS_CONTROL:
         worker.check_code("os.close(second)")
-    worker.check_code("lock_second = lambda: set_lock(second, fcntl.F_WRLCK, 1, 1)")
-    worker.check_code("may_exit = threading.Event()")
-    worker.check_code("run_thread = lambda: (get_outcome(lock_second), may_exit.wait())")
-    worker.check_code("thread = threading.Thread(target=run_thread)")
     worker.check_code("thread.start()")
     if not IS_CONTROL:
         path = f"/proc/{worker.run_code('thread.native_id')}/wchan"
         wait_until(lambda: read_file(path) == b"request_wait_answer", 10, "the thread waits")
-        worker.check_code("os.close(second)")
+        worker.check_code("os.close(third)" if has_signal else "os.close(second)")
     set_lock(holder, fcntl.F_UNLCK, 0, 1)
     worker.check_code("wait.result()")
-    if not IS_CONTROL:
+    is_interrupted = has_signal and not IS_CONTROL
+    if is_interrupted:
         worker.check_code("signal.pthread_kill(thread.ident, signal.SIGUSR1)")
-    worker.check_code("may_exit.set(); thread.join()")
+    worker.check_code("thread.join()")
     competitor = Worker(deployment, pass_fds=[holder])
     outcome = competitor.run_code(f"set_lock({holder}, fcntl.F_WRLCK, 0, 1)", timeout=5)
-    return "conflicting lock: timeout", f"conflicting lock: {outcome}"
+    return ("EINTR" if is_interrupted else "EBADF", "conflicting lock: timeout"), (
+        worker.run_code("outcomes[0]"),
+        f"conflicting lock: {outcome}",
+    )
 
 
 def close_during_wait():
     with Deployment(shared_mappings="--mapping" in sys.argv) as deployment:
-        prefix = UNTRACEABLE_PREFIX if {"--untraceable", "--signal"} & set(sys.argv) else ()
+        has_other_lock = "--other-lock" in sys.argv or "--signal" in sys.argv
+        prefix = UNTRACEABLE_PREFIX if has_other_lock or "--untraceable" in sys.argv else ()
         local = deployment.start_mount("local", prefix=prefix)
         remote = deployment.start_mount("remote")
         holder = os.open(remote / "guard", os.O_RDWR | os.O_CREAT)
@@ -117,7 +132,7 @@ def close_during_wait():
             worker.check_code(f"{name} = os.open({local / 'guard'!r}, os.O_RDWR)")
         if "--mapping" in sys.argv:
             return check_write_back(deployment, worker, holder)
-        if "--signal" in sys.argv:
+        if has_other_lock:
             return check_other_lock(deployment, worker, holder)
         if "--close-duplicate" in sys.argv:
             return check_closed_duplicate(deployment, worker, holder)
