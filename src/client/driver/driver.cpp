@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/eventfd.h>
+#include <sys/fsuid.h>
+#include <sys/stat.h>
 #include <sys/timerfd.h>
 
 #include <boost/pfr/core.hpp>
@@ -61,6 +63,19 @@ Credentials get_process_credentials() {
   return {geteuid(), getegid(), std::move(groups)};
 }
 
+/// The user that a server on this host sees: the process's when it created `socket`.
+uid_t get_socket_owner(int socket) {
+  struct stat status {};
+  RANGEFS_CHECK(fstat(socket, &status) == 0);
+  return status.st_uid;
+}
+
+/// Whether a socket that this thread creates now belongs to `user_id`.
+bool is_current_user(uid_t user_id) {
+  // With an invalid ID, setfsuid only returns the current one.
+  return geteuid() == user_id && static_cast<uid_t>(setfsuid(static_cast<uid_t>(-1))) == user_id;
+}
+
 CoreOptions make_core_options(const ClientOptions& options, const InstanceFile* instance_file,
                               uint64_t process_secret) {
   std::array<char, HOST_NAME_MAX + 1> host_name{};
@@ -94,7 +109,7 @@ struct Driver::Connection {
   explicit Connection(Stream connected_stream) : stream(std::move(connected_stream)) {}
 
   Stream stream;
-  uid_t user_id = geteuid();
+  uid_t user_id = get_socket_owner(stream.get_descriptor());
 
   std::mutex receive_mutex;  // Guards the next three members. Taken before the driver's mutex.
   RecordAssembler assembler;
@@ -663,6 +678,12 @@ void Driver::receive_records(Lock& lock, Channel& channel) {
 
 void Driver::send_output(Lock& lock, Channel& channel) {
   if (!channel.connection || channel.connection->is_sending) return;
+  // The socket is from a temporary change of user, and the server would run calls as that user.
+  if (channel.has_user_changed() && is_current_user(initial_user_id_)) {
+    channel.connector.prefer_last_endpoint();
+    detach_connection(channel);
+    return channel.core.handle_disconnect(BootClock::now());
+  }
   const std::shared_ptr<Connection> reference = channel.connection;
   Connection& connection = *reference;
   while (!connection.blocked_socket) {
