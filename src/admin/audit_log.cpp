@@ -33,6 +33,22 @@ std::string read_tail(const std::filesystem::path& path, size_t max_size) {
   return tail;
 }
 
+void remove_partial_line(const std::filesystem::path& path) {
+  std::error_code error;
+  const uintmax_t file_size = std::filesystem::file_size(path, error);
+  if (error) return;
+  uintmax_t complete_size = file_size;
+  std::ifstream file{path, std::ios::binary};
+  while (complete_size > 0 && file.seekg(static_cast<std::streamoff>(complete_size - 1)) &&
+         file.get() != '\n') {
+    --complete_size;
+  }
+  if (!file || complete_size == file_size) return;
+  std::filesystem::resize_file(path, complete_size, error);
+  spdlog::warn("removing a partial last line of {} bytes from the audit log {}: {}",
+               file_size - complete_size, path.native(), error.message());
+}
+
 bool is_same_file(const UniqueFd& first, const UniqueFd& second) {
   struct stat first_status {};
   struct stat second_status {};
@@ -71,7 +87,9 @@ std::string format_audit_line(absl::Time time, const char* event_name, const Adm
 AuditLog::AuditLog(std::filesystem::path path, const ServerSlot& slot)
     : path_(std::move(path)),
       slot_(slot),
-      writer_([this](const std::stop_token& stop_token) { write_events(stop_token); }) {}
+      writer_([this](const std::stop_token& stop_token) { write_events(stop_token); }) {
+  remove_partial_line(path_);
+}
 
 void AuditLog::append_event(const char* name, const AdminJson& details,
                             std::vector<FileId> file_ids) {
@@ -89,12 +107,9 @@ void AuditLog::recover_records(std::vector<AuditRecord> records) {
   size_t size = kRecoveryMarginSize;
   for (const AuditRecord& record : records) size += record.line.size();
   const std::string tail = read_tail(path_, size);
-  // A power loss can leave a partial line.
-  bool needs_newline = !tail.empty() && tail.back() != '\n';
   const absl::flat_hash_set<absl::string_view> lines = absl::StrSplit(tail, '\n');
   for (AuditRecord& record : records) {
     if (lines.contains({record.line.data(), record.line.size() - 1})) record.line.clear();
-    if (std::exchange(needs_newline, false)) record.line.insert(0, "\n");
     append_record(std::move(record));
   }
   wait_until_written();
@@ -122,50 +137,54 @@ void AuditLog::wait_until_written() {
 
 void AuditLog::write_events(const std::stop_token& stop_token) {
   const auto has_events = [this] { return !queue_.empty(); };
-  UniqueFd unsynced_file;
-  std::vector<uint64_t> record_ids;
+  UnsyncedFile unsynced;
   auto next_sync_time = std::chrono::steady_clock::now();
   std::unique_lock lock{mutex_};
-  while (unsynced_file || queue_changed_.wait(lock, stop_token, has_events)) {
+  while (unsynced.file || queue_changed_.wait(lock, stop_token, has_events)) {
     queue_changed_.wait_until(lock, stop_token, next_sync_time, has_events);
     const auto entries = std::exchange(queue_, {});
     has_backlog_ = false;
     is_writing_ = true;
     lock.unlock();
-    std::string text;
-    for (const Entry& entry : entries) {
-      text += format_entry(entry);
-      if (const auto* record = std::get_if<AuditRecord>(&entry)) record_ids.push_back(record->id);
-    }
-    if (!entries.empty()) append_batch(text, entries.size(), unsynced_file);
-    if (unsynced_file &&
+    if (!entries.empty()) append_batch(entries, unsynced);
+    if (unsynced.file &&
         (stop_token.stop_requested() || std::chrono::steady_clock::now() >= next_sync_time)) {
-      sync_file(std::exchange(unsynced_file, {}));
+      sync_file(std::exchange(unsynced, {}));
       next_sync_time = std::chrono::steady_clock::now() + kSyncInterval;
     }
-    if (!unsynced_file) erase_rows(record_ids);
+    erase_synced_rows();
     lock.lock();
     is_writing_ = false;
     queue_changed_.notify_all();
   }
 }
 
-void AuditLog::append_batch(const std::string& text, size_t event_count, UniqueFd& unsynced_file) {
+void AuditLog::append_batch(const std::vector<Entry>& entries, UnsyncedFile& unsynced) {
+  std::string text;
+  for (const Entry& entry : entries) text += format_entry(entry);
   auto file = append_text(path_, text);
   if (!file) {
-    lost_event_count_ += event_count;
+    lost_event_count_ += entries.size();
     return spdlog::error("cannot append to the audit log {}: {}; the events are:\n{}",
                          path_.native(), file.error().message(), text);
   }
-  // The previous file may have been rotated, and its records are about to be erased.
-  if (unsynced_file && !is_same_file(unsynced_file, *file)) sync_file(std::move(unsynced_file));
-  unsynced_file = std::move(*file);
+  // The previous file may have been rotated.
+  if (unsynced.file && !is_same_file(unsynced.file, *file)) sync_file(std::exchange(unsynced, {}));
+  unsynced.file = std::move(*file);
+  for (const Entry& entry : entries) {
+    if (const auto* record = std::get_if<AuditRecord>(&entry)) {
+      unsynced.record_ids.push_back(record->id);
+    }
+  }
 }
 
-void AuditLog::sync_file(UniqueFd file) {
+void AuditLog::sync_file(const UnsyncedFile& unsynced) {
   // The file may be new, so its name needs a sync too.
   const UniqueFd directory{open(path_.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-  if (fsync(file.get()) == 0 && fsync(directory.get()) == 0) return;
+  if (fsync(unsynced.file.get()) == 0 && fsync(directory.get()) == 0) {
+    std::ranges::copy(unsynced.record_ids, std::back_inserter(synced_record_ids_));
+    return;
+  }
   ++lost_event_count_;
   spdlog::error("cannot sync the audit log {}: {}", path_.native(),
                 std::generic_category().message(errno));
@@ -183,10 +202,10 @@ std::string AuditLog::format_entry(const Entry& entry) const {
   return format_audit_line(event.time, event.name, details);
 }
 
-void AuditLog::erase_rows(std::vector<uint64_t>& record_ids) const {
-  const auto attached = record_ids.empty() ? nullptr : slot_.get_server();
+void AuditLog::erase_synced_rows() {
+  const auto attached = synced_record_ids_.empty() ? nullptr : slot_.get_server();
   if (!attached) return;
-  for (const uint64_t id : std::exchange(record_ids, {})) {
+  for (const uint64_t id : std::exchange(synced_record_ids_, {})) {
     attached->store.erase_row<AuditEventRow>({id});
   }
 }

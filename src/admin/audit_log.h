@@ -25,7 +25,8 @@ std::string format_audit_line(absl::Time time, const char* event_name, const Adm
 /// Thread-safe.
 class AuditLog {
  public:
-  /// `slot` must outlive the log. The destructor writes the queued events.
+  /// Removes a partial last line, which a crash can leave. `slot` must outlive the log. The
+  /// destructor writes the queued events.
   AuditLog(std::filesystem::path path, const ServerSlot& slot);
 
   /// Queues the event with the current time and returns at once. The paths of `file_ids` become
@@ -34,6 +35,7 @@ class AuditLog {
   /// For events that clients can cause at a high rate: `describe` runs on the log's thread.
   void append_frequent_event(const char* name, std::function<AdminJson()> describe);
   /// For an event that the store has too. Its AuditEventRow is erased once the file is synced.
+  /// If the append or the sync fails, the row stays for `recover_records`.
   void append_record(AuditRecord record);
   /// The same after a restart or failover, except for the records that the end of the file has.
   /// Returns when they are written.
@@ -59,19 +61,25 @@ class AuditLog {
   };
   using Entry = std::variant<Event, AuditRecord>;
 
+  struct UnsyncedFile {
+    UniqueFd file;
+    std::vector<uint64_t> record_ids;  ///< Of the records appended since the last sync.
+  };
+
   void queue_entry(Entry entry);
   void write_events(const std::stop_token& stop_token);
-  /// Replaces `unsynced_file` with the file that it has written to.
-  void append_batch(const std::string& text, size_t event_count, UniqueFd& unsynced_file);
-  void sync_file(UniqueFd file);
+  /// Replaces `unsynced.file` with the file that it has written to.
+  void append_batch(const std::vector<Entry>& entries, UnsyncedFile& unsynced);
+  void sync_file(const UnsyncedFile& unsynced);
   std::string format_entry(const Entry& entry) const;
-  /// Keeps `record_ids` while no server is attached.
-  void erase_rows(std::vector<uint64_t>& record_ids) const;
+  /// Does nothing while no server is attached.
+  void erase_synced_rows();
 
   const std::filesystem::path path_;
   const ServerSlot& slot_;
   std::atomic<uint64_t> lost_event_count_ = 0;
   std::atomic<bool> has_backlog_ = false;
+  std::vector<uint64_t> synced_record_ids_;  // Only for `writer_`.
   std::mutex mutex_;
   std::condition_variable_any queue_changed_;
   std::vector<Entry> queue_;

@@ -21,6 +21,7 @@ class AuditRecordTest : public ProtocolTest, public ServerObserver {
   std::string format_file_change(uint64_t /*id*/, const FileChange& change) override {
     return change.path;
   }
+  void record_file_change(AuditRecord&& record) override { recorded_lines_.push_back(record.line); }
   void recover_file_changes(std::vector<AuditRecord>&& records) override {
     for (const AuditRecord& record : records) recovered_lines_.push_back(record.line);
   }
@@ -30,6 +31,7 @@ class AuditRecordTest : public ProtocolTest, public ServerObserver {
     client.call_server(PutFhArgs{file.filehandle}, CloseArgs{.stateid = file.stateid});
   }
 
+  std::vector<std::string> recorded_lines_;
   std::vector<std::string> recovered_lines_;
 };
 
@@ -41,6 +43,18 @@ TEST_F(AuditRecordTest, TheEventsOfAcknowledgedChangesSurviveAPowerLossInOrder) 
   ASSERT_EQ(client.call_server(PutRootFhArgs{}, RemoveArgs{"second"}).status, Status::kOk);
   restart_server();
   EXPECT_THAT(recovered_lines_, ElementsAre("/first", "/second"));
+}
+
+TEST_F(AuditRecordTest, AnEventReachesTheObserverOnlyOnceItsChangeIsDurable) {
+  TestClient& client = add_client("client");
+  create_file(client, "ledger");
+  is_disk_stalled = true;
+  const uint32_t xid = client.send_request(PutRootFhArgs{}, RemoveArgs{"ledger"});
+  ASSERT_FALSE(client.has_reply(xid));
+  EXPECT_THAT(recorded_lines_, IsEmpty());
+  is_disk_stalled = false;
+  ASSERT_EQ(client.get_reply(xid).status, Status::kOk);
+  EXPECT_THAT(recorded_lines_, ElementsAre("/ledger"));
 }
 
 TEST_F(AuditRecordTest, AChangeThatTheStoreRefusesLeavesNoEvent) {

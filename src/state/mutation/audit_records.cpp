@@ -30,6 +30,17 @@ void erase_audit_records(ServerState& server, const std::vector<AuditRecord>& re
   for (const AuditRecord& record : records) server.store.erase_row<AuditEventRow>({record.id});
 }
 
+void publish_audit_records(ServerState& server, LogPosition position,
+                           std::vector<AuditRecord> records) {
+  if (records.empty()) return;
+  // If the server is gone by then, the next instance recovers the rows.
+  auto publish = [&observer = server.observer,
+                  records = std::move(records)](EventContext& /*context*/) mutable {
+    for (AuditRecord& record : records) observer.record_file_change(std::move(record));
+  };
+  server.store.call_when_durable(position, server.make_store_callback(std::move(publish)));
+}
+
 void recover_audit_records(ServerState& server) {
   // Each event takes a log position, so this is above the IDs of all events that survived.
   server.next_audit_id = server.store.get_last_position() + 1;

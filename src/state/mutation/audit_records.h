@@ -13,6 +13,10 @@ std::vector<AuditRecord> put_audit_records(ServerState& server, FileId changed_f
                                            const std::vector<FileChange>& changes);
 /// Call if the change has failed, before that mutex is released.
 void erase_audit_records(ServerState& server, const std::vector<AuditRecord>& records);
+/// Call if it has succeeded. The observer gets `records` once the change at `position` is durable,
+/// because until then a crash can undo it.
+void publish_audit_records(ServerState& server, LogPosition position,
+                           std::vector<AuditRecord> records);
 
 /// Passes the stored events whose changes took effect to the observer, and erases the others. Call
 /// it before anything else changes the store.

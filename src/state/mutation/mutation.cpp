@@ -30,7 +30,7 @@ Status apply_mutation(Mutation& mutation) {
   }
   const LogPosition position = *result;
   if (!effects.is_unstable) compound.require_durable(position);
-  for (AuditRecord& record : audit_records) server.observer.record_file_change(std::move(record));
+  publish_audit_records(server, position, std::move(audit_records));
   mutation.update_state();
   return Status::kOk;
 }
