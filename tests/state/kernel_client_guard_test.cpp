@@ -77,6 +77,21 @@ class PendingChangeTest : public KernelClientGuardTest {
     absent_.complete_reclaims();
   }
 
+  /// The lock's program has been killed, so Linux reclaims only the opens.
+  void recover_without_lock() {
+    reclaim_opens();
+    kernel_->complete_reclaims();
+    end_grace();
+  }
+  Status lock_guard() {
+    TestClient& clerk = add_client("clerk " + std::to_string(++clerk_count_));
+    const OpenFile guard = clerk.open_file("guard");
+    const Status status = wait_for_status(clerk, clerk.send_lock(guard, 0));
+    clerk.call_server(PutFhArgs{guard.filehandle}, CloseArgs{.stateid = guard.stateid});
+    return status;
+  }
+
+  int clerk_count_ = 0;
   TestClient& absent_ = add_client("absent");
 };
 
@@ -98,6 +113,113 @@ TEST_F(PendingChangeTest, UnlockWaitsForAParkedRemoval) {
   EXPECT_FALSE(kernel_->has_reply(unlock));
   // Linux does not retry it for a killed program.
   EXPECT_EQ(wait_for_status(*kernel_, unlock), Status::kOk);
+}
+
+TEST_F(PendingChangeTest, UnlockWaitsForAParkedOpenThatMayTruncateOrCreate) {
+  for (const bool truncates : {true, false}) {
+    const uint32_t open =
+        truncates ? kernel_->send_truncating_open("ledger") : kernel_->send_open("ledger");
+    const uint32_t unlock = send_unlock();
+    advance_time(400ms);
+    ASSERT_FALSE(kernel_->has_reply(open));
+    EXPECT_FALSE(kernel_->has_reply(unlock));
+    ASSERT_EQ(wait_for_status(*kernel_, open), Status::kGrace);
+    wait_for_status(*kernel_, unlock);
+    lock_stateid_ =
+        kernel_->get_reply(kernel_->send_lock(guard_, 0)).get_result<Stateid>(Op::kLock);
+  }
+}
+
+TEST_F(PendingChangeTest, AfterARestartNewLocksWaitForTheRetryOfARename) {
+  ASSERT_EQ(wait_for_status(*kernel_, send_rename(*kernel_)), Status::kGrace);
+  restart_server();
+  recover_without_lock();
+  EXPECT_EQ(lock_guard(), Status::kGrace);
+  EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kOk);
+  EXPECT_EQ(lock_guard(), Status::kOk);
+  EXPECT_TRUE(store->list_rows<PendingChangeRow>().empty());
+}
+
+TEST_F(PendingChangeTest, AfterARestartUnlockWaitsForTheRetryOfARename) {
+  ASSERT_EQ(wait_for_status(*kernel_, send_rename(*kernel_)), Status::kGrace);
+  restart_server();
+  reclaim_opens();
+  lock_stateid_ = kernel_->get_reply(kernel_->send_lock(guard_, 0, LockType::kWrite, true))
+                      .get_result<Stateid>(Op::kLock);
+  kernel_->complete_reclaims();
+  end_grace();
+  EXPECT_EQ(wait_for_status(*kernel_, send_unlock()), Status::kDelay);
+  EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kOk);
+  EXPECT_EQ(kernel_->get_reply(send_unlock()).status, Status::kOk);
+}
+
+TEST_F(PendingChangeTest, SecondRestartDoesNotFreeAClosedGuard) {
+  ASSERT_EQ(wait_for_status(*kernel_, send_rename(*kernel_)), Status::kGrace);
+  restart_server();
+  recover_without_lock();
+  ASSERT_EQ(kernel_->call_server(PutFhArgs{guard_.filehandle}, CloseArgs{.stateid = guard_.stateid})
+                .status,
+            Status::kOk);
+  restart_server();
+  kernel_->establish_session();
+  kernel_->complete_reclaims();
+  EXPECT_EQ(lock_guard(), Status::kGrace);
+  EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kOk);
+  EXPECT_EQ(lock_guard(), Status::kOk);
+  EXPECT_TRUE(store->list_rows<ClientFileRow>().empty());
+}
+
+TEST_F(PendingChangeTest, StoredRetryThatIsAlsoLostCountsOnce) {
+  ASSERT_EQ(wait_for_status(*kernel_, send_write(*kernel_, ledger_)), Status::kGrace);
+  restart_server();
+  kernel_->replace_connection();
+  ASSERT_EQ(write_ledger(), Status::kBadSession);
+  recover_without_lock();
+  EXPECT_EQ(write_ledger(), Status::kOk);
+  EXPECT_EQ(lock_guard(), Status::kOk);
+}
+
+TEST_F(PendingChangeTest, StoredRetryOfAnEarlierBootIsNotAwaited) {
+  ASSERT_EQ(wait_for_status(*kernel_, send_rename(*kernel_)), Status::kGrace);
+  auto [key, row] = store->list_rows<ChangingClientRow>().at(0);
+  ++row.verifier[0];
+  store->put_row(key, row);
+  kernel_->open_file("durable");
+  restart_server();
+  recover_without_lock();
+  EXPECT_EQ(lock_guard(), Status::kOk);
+  EXPECT_TRUE(store->list_rows<PendingChangeRow>().empty());
+}
+
+TEST_F(PendingChangeTest, RevocationErasesTheStoredRetries) {
+  ASSERT_EQ(wait_for_status(*kernel_, send_rename(*kernel_)), Status::kGrace);
+  ASSERT_EQ(store->list_rows<PendingChangeRow>().size(), 1);
+  ASSERT_TRUE(server->revoke_client(kernel_->client_id));
+  advance_time(3 * kLease);
+  EXPECT_TRUE(store->list_rows<ChangingClientRow>().empty());
+}
+
+TEST_F(PendingChangeTest, OverdueRetryFailsAfterARestart) {
+  ASSERT_EQ(wait_for_status(*kernel_, send_rename(*kernel_)), Status::kGrace);
+  end_grace();
+  while (wait_for_status(*kernel_, send_unlock()) == Status::kDelay) continue;
+  restart_server();
+  recover_without_lock();
+  EXPECT_EQ(lock_guard(), Status::kOk);
+  EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kIo);
+  EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kOk);
+}
+
+TEST_F(PendingChangeTest, InAClusterASupersededRetryFailsAfterARestart) {
+  server->set_has_peer_groups(true);
+  ASSERT_EQ(wait_for_status(*kernel_, send_write(*kernel_, ledger_)), Status::kGrace);
+  end_grace();
+  ASSERT_EQ(write_ledger("next holder"), Status::kOk);
+  restart_server();
+  server->set_has_peer_groups(true);
+  recover_without_lock();
+  EXPECT_EQ(write_ledger(), Status::kIo);
+  EXPECT_EQ(write_ledger(), Status::kOk);
 }
 
 TEST_F(PendingChangeTest, UnlockWaitsForEachRetryOfIdenticalWrites) {
@@ -235,6 +357,22 @@ TEST_F(ResendTest, NewLocksWaitForARenameFromThePreviousSession) {
   recover_state();
   EXPECT_EQ(lock_guard(), Status::kGrace);
   EXPECT_EQ(rename_ledger(), Status::kOk);
+  EXPECT_EQ(lock_guard(), Status::kOk);
+}
+
+TEST_F(ResendTest, NewLocksWaitForATruncatingOpenFromThePreviousSession) {
+  const std::string root = std::string{
+      clerk_->call_server(PutRootFhArgs{}, GetFhArgs{}).get_result<std::string>(Op::kGetFh)};
+  const Attributes attributes{.mask = {Attr::kSize}, .size = 0};
+  const std::string values = encode_attribute_values(attributes);
+  const OpenArgs open{.share_access = kShareBoth,
+                      .owner = {.name = "truncator"},
+                      .create = CreateHow{.attributes = {attributes.mask, values}},
+                      .claim = {.type = ClaimType::kName, .name = "ledger"}};
+  ASSERT_EQ(kernel_->call_server(PutFhArgs{root}, open).status, Status::kBadSession);
+  recover_state();
+  EXPECT_EQ(lock_guard(), Status::kGrace);
+  EXPECT_EQ(kernel_->call_server(PutFhArgs{root}, open).status, Status::kOk);
   EXPECT_EQ(lock_guard(), Status::kOk);
 }
 

@@ -69,6 +69,8 @@ DESTROY_CLIENTID at the group that owns it ends it too. One at another group doe
 `RevokedClientChangesNothingUntilItRemounts` fail against 0.4.0. `cluster/kernel_client_changes_another_group` and
 `LostLockFencesTheClientInAnotherGroup` cover the groups.
 
+Later findings: [stored changes](../../bugs/state/restart-forgot-pending-kernel-changes.md).
+
 ## What remains
 
 - A write can still be inside the client when its LOCKU arrives: a buffered one (9.22), or one on another connection with `nconnect`.

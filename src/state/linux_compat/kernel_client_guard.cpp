@@ -18,12 +18,6 @@ bool has_overlapping_lock(const FileState& file, const Holder& holder, LockRange
 
 }  // namespace
 
-bool KernelClientGuard::may_rely_on_locks() const {
-  ServerState& server = compound_.get_server();
-  return is_kernel_client() && (server.kernel_clients.has_peer_groups ||
-                                may_be_lock_user(server, compound_.get_client()));
-}
-
 void KernelClientGuard::record_request(const nfs::SequenceArgs& sequence) {
   if (!is_kernel_client()) return;
   advance_resend_window(compound_.get_server(), compound_.get_client(), sequence);
@@ -45,13 +39,20 @@ Status KernelClientGuard::check_operation(const nfs::RenameArgs& args) {
 }
 
 Status KernelClientGuard::check_operation(const nfs::OpenArgs& args) {
+  if (!is_kernel_client()) return Status::kOk;
   // Otherwise a program would learn of the fence only from its write-back.
   const bool is_new_writer = (args.share_access & nfs::kShareWrite) != 0 &&
                              args.claim.type != nfs::ClaimType::kPrevious &&
                              !args.claim.has_delegation_stateid();
-  return is_kernel_client() && is_new_writer &&
-                 is_fenced_for_changes(compound_.get_server(), compound_.get_client())
-             ? Status::kIo
+  if (is_new_writer && is_fenced_for_changes(compound_.get_server(), compound_.get_client())) {
+    return Status::kIo;
+  }
+  // An OPEN can be parked before it reaches its mutation, or knows that it has one.
+  if (const auto key = make_truncation_key(compound_.current.file_id, args)) {
+    return begin_change(*key, false);
+  }
+  return args.create
+             ? begin_change(make_slot_key(compound_.session->id, compound_.call.slot_id), false)
              : Status::kOk;
 }
 
@@ -91,7 +92,7 @@ Status KernelClientGuard::check_change() {
   if (!is_kernel_client()) return Status::kOk;
   if (is_fenced_for_changes(compound_.get_server(), compound_.get_client())) return Status::kIo;
   // Linux abandons this request if its program is killed, so only the slot has to identify it.
-  return begin_change(hash_bytes(view_bytes(compound_.session->id), compound_.call.slot_id), false);
+  return begin_change(make_slot_key(compound_.session->id, compound_.call.slot_id), false);
 }
 
 Status KernelClientGuard::check_write(const FileState& file, Holder* holder, const OpenState* open,
@@ -113,7 +114,7 @@ void KernelClientGuard::record_write(FileState& file, LockRange range) {
     if (!holder->client->is_linux) continue;
     const std::scoped_lock lock{holder->client->mutex};
     supersede_pending_writes(
-        *holder->client, {file.id, range}, start_time,
+        compound_.get_server(), *holder->client, {file.id, range}, start_time,
         attempt && holder.get() == writer ? std::optional{attempt->key} : std::nullopt);
   }
 }
@@ -154,7 +155,9 @@ void KernelClientGuard::record_lock_change(FileState& file, std::string_view own
 
 void KernelClientGuard::record_reclaimed_open(Holder& holder, OpenState& open) {
   // After RECLAIM_COMPLETE no reclaim is granted, so the window never opens twice.
-  if (may_rely_on_locks()) open_resend_window(holder, open);
+  if (may_rely_on_locks(compound_.get_server(), compound_.get_client())) {
+    open_resend_window(holder, open);
+  }
 }
 
 Status KernelClientGuard::check_reclaim(nfs::Op op, Status status) {
@@ -176,12 +179,14 @@ bool KernelClientGuard::complete_reclaim() {
   const std::shared_ptr<Client>& client = compound_.session->client;
   client->kernel.resend_window.start_time = server.get_lease_time();
   start_lock_user_expiry(server, client);
-  if (!client->recovery || !may_rely_on_locks()) return false;
-  adopt_lost_requests(server, client);
-  return true;
+  if (!client->recovery) return false;
+  const bool has_resend_grace = may_rely_on_locks(server, *client);
+  if (has_resend_grace) adopt_lost_requests(server, client);
+  adopt_stored_changes(server, client);
+  return has_resend_grace;
 }
 
-bool are_resends_settled(const ServerState& server, Client& client) {
+bool are_resends_settled(ServerState& server, Client& client) {
   const std::scoped_lock lock{client.mutex};
   // The margin admits the changes that had no slot on the previous session.
   const LeaseTime start_time = client.kernel.resend_window.start_time + kRetryMargin;

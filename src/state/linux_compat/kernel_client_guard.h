@@ -12,6 +12,7 @@ namespace rangefs {
 /// |-------------------------------|------------------------------------------|-------------------|
 /// | LOCKU                         | It waits for the earlier changes.        | pending_changes.h |
 /// | A restart, and no reclaim     | New locks wait for the resent changes.   | lost_requests.h   |
+/// | The same, for a delayed retry | The pending changes are stored.          | stored_changes.h  |
 /// | The same, for an unseen write | It fails if another client came first.   | resend_window.h   |
 /// | Revocation, a refused reclaim | All changes fail, in all replica groups. | fences.h          |
 ///
@@ -68,13 +69,11 @@ class KernelClientGuard {
                       std::optional<WrittenBytes> written_bytes = {});
   /// That of the current operation. Another implementation's begins now.
   [[nodiscard]] PendingChange get_current_change() const;
-  /// Whether a lock of the client, here or in another replica group, may guard its changes.
-  [[nodiscard]] bool may_rely_on_locks() const;
 
   Compound& compound_;
 };
 
 /// Whether the changes that `client` resent after its RECLAIM_COMPLETE have ended.
-[[nodiscard]] bool are_resends_settled(const ServerState& server, Client& client);
+[[nodiscard]] bool are_resends_settled(ServerState& server, Client& client);
 
 }  // namespace rangefs

@@ -92,7 +92,7 @@ void expire_lock_user(EventContext& context, const std::shared_ptr<Client>& clie
   start_lock_user_expiry(server, client);
   const auto entry = users.find(get_identity(*client));
   if (entry == users.end() || entry->second.row.is_fenced) return;
-  if (has_locks) {
+  if (has_locks || client->kernel.has_resend_grace) {
     entry->second.lock_time = server.get_lease_time();
   } else if (server.get_lease_time() > entry->second.lock_time + server.options.lease) {
     erase_lock_user(server, entry);
@@ -152,6 +152,11 @@ bool is_lock_user(ServerState& server, const std::string& owner, const nfs::Veri
 bool may_be_lock_user(ServerState& server, const Client& client) {
   return client.is_linux &&
          (is_lock_user(server, client.name.owner, client.verifier) || is_lock_user(server, {}, {}));
+}
+
+bool may_rely_on_locks(ServerState& server, const Client& client) {
+  return client.is_linux &&
+         (server.kernel_clients.has_peer_groups || may_be_lock_user(server, client));
 }
 
 void start_lock_user_expiry(ServerState& server, const std::shared_ptr<Client>& client) {

@@ -27,6 +27,9 @@ bool is_lock_user(ServerState& server, const std::string& owner, const nfs::Veri
 /// Whether the client is a lock user, or may be an unknown one.
 bool may_be_lock_user(ServerState& server, const Client& client);
 
+/// Whether a lock of the client, here or in another replica group, may guard its changes.
+[[nodiscard]] bool may_rely_on_locks(ServerState& server, const Client& client);
+
 /// Call once the client has completed its reclaims. Erases its row whenever it has had no lock for
 /// a lease period, unless it is fenced.
 void start_lock_user_expiry(ServerState& server, const std::shared_ptr<Client>& client);

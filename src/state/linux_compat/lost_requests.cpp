@@ -17,7 +17,7 @@ uint64_t make_host_hash(std::string_view peer_address, std::string_view machine_
   return hash_bytes(machine_name, hash_bytes(get_peer_host(peer_address), 0));
 }
 
-/// Decodes PUTFH and WRITE, or PUTFH, SAVEFH, PUTFH and RENAME.
+/// Decodes PUTFH and a WRITE or truncating OPEN, or PUTFH, SAVEFH, PUTFH and RENAME.
 std::optional<LostRequest> decode_request(const ServerState& server, XdrReader& reader) {
   FileId file_id = 0;
   while (true) {
@@ -28,6 +28,9 @@ std::optional<LostRequest> decode_request(const ServerState& server, XdrReader& 
       return LostRequest{make_request_key(file_id, write), file_id};
     } else if (nfs::RenameArgs rename; op == nfs::Op::kRename && reader(rename)) {
       return LostRequest{make_request_key(file_id, rename), std::nullopt};
+    } else if (nfs::OpenArgs open; op == nfs::Op::kOpen && reader(open)) {
+      const auto key = make_truncation_key(file_id, open);
+      return key ? std::optional{LostRequest{*key, std::nullopt}} : std::nullopt;
     } else if (op != nfs::Op::kSaveFh) {
       return std::nullopt;
     }
@@ -56,7 +59,7 @@ void record_lost_request(const Compound& compound) {
   }
   // The slot identifies a retransmission, whose first reply was lost.
   records.lost_requests[{make_host_hash(compound.connection->peer_address, compound.machine_name),
-                         hash_bytes(view_bytes(sequence.session_id), sequence.slot_id)}] = *request;
+                         make_slot_key(sequence.session_id, sequence.slot_id)}] = *request;
 }
 
 void adopt_lost_requests(ServerState& server, const std::shared_ptr<Client>& client) {

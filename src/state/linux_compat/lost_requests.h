@@ -8,8 +8,8 @@
 
 namespace rangefs {
 
-/// Call when the compound's SEQUENCE fails with NFS4ERR_BADSESSION. Keeps its WRITE or RENAME
-/// if a client can still reclaim.
+/// Call when the compound's SEQUENCE fails with NFS4ERR_BADSESSION. Keeps its WRITE, RENAME or
+/// truncating OPEN if a client can still reclaim.
 void record_lost_request(const Compound& compound);
 
 /// Makes the lost requests of the client's host its pending changes. Requires `client->mutex`, and

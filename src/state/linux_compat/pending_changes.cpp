@@ -1,5 +1,7 @@
 #include "state/linux_compat/pending_changes.h"
 
+#include "state/linux_compat/stored_changes.h"
+
 namespace rangefs {
 namespace {
 
@@ -32,18 +34,21 @@ auto& add_change(KernelClientState& state, uint64_t key, LeaseTime now) {
   if (changes.size() >= kMaxPendingChangeCount && !changes.contains(key)) key = kOverflowKey;
   auto& entry = *changes.try_emplace(key).first;
   if (PendingChange& change = entry.second; !is_pending(change, now)) {
-    change = {.start_time = now, .refused_retry_count = change.refused_retry_count};
+    change = {.start_time = now,
+              .refused_retry_count = change.refused_retry_count,
+              .is_stored = change.is_stored};
   }
   return entry;
 }
 
 }  // namespace
 
-NfsResult<uint64_t> begin_attempt(const ServerState& server, Client& client, uint64_t key,
+NfsResult<uint64_t> begin_attempt(ServerState& server, Client& client, uint64_t key,
                                   std::optional<WrittenBytes> written_bytes) {
   auto& [entry_key, change] = add_change(client.kernel, key, server.get_lease_time());
   if (change.refused_retry_count > 0) {
     --change.refused_retry_count;
+    store_change(server, client, entry_key, change);
     erase_if_finished(server, client.kernel, entry_key);
     return Failure{Status::kIo};
   }
@@ -56,7 +61,9 @@ NfsResult<uint64_t> begin_attempt(const ServerState& server, Client& client, uin
 void end_attempt(ServerState& server, const std::shared_ptr<Client>& client, uint64_t key,
                  bool is_retried) {
   if (is_retried) await_retry(server, client, key);
-  --client->kernel.pending_changes.at(key).executing_count;
+  PendingChange& change = client->kernel.pending_changes.at(key);
+  --change.executing_count;
+  store_change(server, *client, key, change);
   erase_if_finished(server, client->kernel, key);
 }
 
@@ -72,31 +79,57 @@ void await_retry(ServerState& server, const std::shared_ptr<Client>& client, uin
                           });
 }
 
-void supersede_pending_writes(Client& client, WrittenBytes bytes, LeaseTime start_time,
-                              std::optional<uint64_t> own_key) {
+void adopt_stored_changes(ServerState& server, const std::shared_ptr<Client>& client) {
+  auto& changes = client->kernel.pending_changes;
+  for (const auto& [key, row] : load_stored_changes(server, *client)) {
+    // The rows came from a table with the same bound.
+    PendingChange& change = changes[key];
+    // A lost request with this key is one of the requests that the row counts.
+    const uint32_t lost_count = change.awaited_retry_count;
+    change = {
+        .start_time = server.get_lease_time(),
+        .executing_count = change.executing_count,
+        .awaited_retry_count = std::max(lost_count, row.retry_count + row.refused_retry_count) -
+                               row.refused_retry_count,
+        .refused_retry_count = row.refused_retry_count,
+        .is_superseded = row.is_superseded,
+        .is_stored = true};
+    if (row.written_file_id != 0) {
+      change.written_bytes = {row.written_file_id, {row.first_offset, row.last_offset}};
+    }
+  }
+  for (auto& [key, change] : changes) store_change(server, *client, key, change);
+}
+
+void supersede_pending_writes(ServerState& server, Client& client, WrittenBytes bytes,
+                              LeaseTime start_time, std::optional<uint64_t> own_key) {
   for (auto& [key, change] : client.kernel.pending_changes) {
     const auto& pending = change.written_bytes;
-    change.is_superseded |= key != own_key && change.start_time <= start_time && pending &&
-                            pending->file_id == bytes.file_id &&
-                            pending->range.overlaps(bytes.range);
+    if (key != own_key && change.start_time <= start_time && pending &&
+        pending->file_id == bytes.file_id && pending->range.overlaps(bytes.range) &&
+        !std::exchange(change.is_superseded, true)) {
+      store_change(server, client, key, change);
+    }
   }
 }
 
-bool settle_changes(const ServerState& server, Client& client, LeaseTime start_time) {
+bool settle_changes(ServerState& server, Client& client, LeaseTime start_time) {
   const LeaseTime now = server.get_lease_time();
   const Duration timeout = std::min<Duration>(server.options.lease, kMaxRetryDelay);
   bool is_settled = true;
   for (auto& [key, change] : client.kernel.pending_changes) {
     if (change.start_time > start_time) continue;
-    if (now >= std::max(change.retry_reply_time, start_time) + timeout) {
+    if (change.awaited_retry_count > 0 &&
+        now >= std::max(change.retry_reply_time, start_time) + timeout) {
       change.refused_retry_count += std::exchange(change.awaited_retry_count, 0);
+      store_change(server, client, key, change);
     }
     is_settled &= !is_pending(change, now);
   }
   return is_settled;
 }
 
-bool admit_unlock(const ServerState& server, Client& client, uint64_t key) {
+bool admit_unlock(ServerState& server, Client& client, uint64_t key) {
   auto& start_times = client.kernel.unlock_start_times;
   const auto entry = start_times.extract(key);
   const LeaseTime start_time = entry ? entry.mapped() : server.get_lease_time();

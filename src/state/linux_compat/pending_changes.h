@@ -10,6 +10,8 @@
 // Another replica group releases its locks without knowing that. In a cluster, a pending write is
 // therefore also *superseded* by any later change of its bytes, and then fails.
 //
+// All of this survives a restart; see stored_changes.h.
+//
 // Every function requires `client.mutex`.
 
 #include "state/model/compound.h"
@@ -22,7 +24,7 @@ inline constexpr Duration kRetryMargin = std::chrono::milliseconds{300};
 
 /// Starts an attempt of the change with `key`, and returns the key for `end_attempt`. Fails if the
 /// attempt is an overdue retry.
-NfsResult<uint64_t> begin_attempt(const ServerState& server, Client& client, uint64_t key,
+NfsResult<uint64_t> begin_attempt(ServerState& server, Client& client, uint64_t key,
                                   std::optional<WrittenBytes> written_bytes);
 
 /// `is_retried` is whether Linux will send the request again, even if its program is killed.
@@ -32,17 +34,21 @@ void end_attempt(ServerState& server, const std::shared_ptr<Client>& client, uin
 /// Counts a request that failed on the client's previous session.
 void await_retry(ServerState& server, const std::shared_ptr<Client>& client, uint64_t key);
 
+/// Adds the changes that were pending or refused before the restart. Call after the `await_retry`
+/// of each lost request, which this stores.
+void adopt_stored_changes(ServerState& server, const std::shared_ptr<Client>& client);
+
 /// Marks the client's pending writes of `bytes` that began by `start_time`, except the one with
 /// `own_key`.
-void supersede_pending_writes(Client& client, WrittenBytes bytes, LeaseTime start_time,
-                              std::optional<uint64_t> own_key);
+void supersede_pending_writes(ServerState& server, Client& client, WrittenBytes bytes,
+                              LeaseTime start_time, std::optional<uint64_t> own_key);
 
 /// Returns whether no change that began by `start_time` is pending. The caller has waited since
 /// then, and relies on a true result: it makes those changes' overdue retries fail.
-[[nodiscard]] bool settle_changes(const ServerState& server, Client& client, LeaseTime start_time);
+[[nodiscard]] bool settle_changes(ServerState& server, Client& client, LeaseTime start_time);
 
 /// Returns whether the LOCKU with `key` may proceed. It waits only for the changes that began
 /// before its first attempt.
-[[nodiscard]] bool admit_unlock(const ServerState& server, Client& client, uint64_t key);
+[[nodiscard]] bool admit_unlock(ServerState& server, Client& client, uint64_t key);
 
 }  // namespace rangefs

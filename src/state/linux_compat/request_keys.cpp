@@ -23,6 +23,15 @@ uint64_t make_request_key(FileId file_id, const nfs::RenameArgs& args) {
   return hash_bytes(args.target_name, hash_bytes(args.source_name, file_id));
 }
 
+std::optional<uint64_t> make_truncation_key(FileId file_id, const nfs::OpenArgs& args) {
+  if (!args.create || !args.create->attributes.mask.has(nfs::Attr::kSize)) return std::nullopt;
+  return hash_bytes(args.claim.name, hash_numbers({file_id}));
+}
+
+uint64_t make_slot_key(const nfs::SessionId& session_id, uint32_t slot_id) {
+  return hash_bytes(view_bytes(session_id), slot_id);
+}
+
 uint64_t make_request_key(FileId file_id, std::string_view owner, LockRange range) {
   return hash_bytes(owner, hash_numbers({file_id, range.first, range.last}));
 }

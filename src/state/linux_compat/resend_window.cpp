@@ -49,7 +49,7 @@ void add_write(LockTable& superseded, const FileState& file, const Holder* write
 }
 
 /// Call once the client's queue has been empty. Returns whether the changes in it have ended.
-bool settle_queued_changes(const ServerState& server, Client& client) {
+bool settle_queued_changes(ServerState& server, Client& client) {
   ResendWindow& window = client.kernel.resend_window;
   window.drain_time = std::min(window.drain_time, server.get_lease_time());
   window.postponed_lock_keys.clear();
@@ -65,8 +65,7 @@ void open_resend_window(Holder& holder, OpenState& open) {
   if (!holder.superseded_ranges) holder.superseded_ranges = std::make_unique<LockTable>();
 }
 
-void advance_resend_window(const ServerState& server, Client& client,
-                           const nfs::SequenceArgs& sequence) {
+void advance_resend_window(ServerState& server, Client& client, const nfs::SequenceArgs& sequence) {
   ResendWindow& window = client.kernel.resend_window;
   if (window.phase == Phase::kClosed || window.start_time == kNever) return;
   ++window.request_count;
@@ -79,7 +78,7 @@ void advance_resend_window(const ServerState& server, Client& client,
   }
 }
 
-bool admit_lock(const ServerState& server, Client& client, uint64_t key) {
+bool admit_lock(ServerState& server, Client& client, uint64_t key) {
   ResendWindow& window = client.kernel.resend_window;
   if (window.phase != Phase::kBeforeFirstLock) return true;
   // The retry of a LOCK enters the queue behind every request from before the recovery.

@@ -25,6 +25,7 @@ struct PendingChange {
   uint32_t refused_retry_count = 0;           ///< Retries that were overdue, and so must fail.
   std::optional<WrittenBytes> written_bytes;  ///< Of a WRITE.
   bool is_superseded = false;  ///< Another request has changed those bytes since `start_time`.
+  bool is_stored = false;      ///< It has a PendingChangeRow.
 };
 
 /// An executing operation that counts in a PendingChange.
@@ -51,6 +52,9 @@ struct KernelClientState {
   std::map<uint64_t, PendingChange> pending_changes;  ///< By a hash of the request.
   std::map<uint64_t, LeaseTime> unlock_start_times;   ///< Of postponed LOCKUs, by a hash of each.
   ResendWindow resend_window;
+  std::set<FileId> resend_file_ids;  ///< See state/recovery/resend_grace.h.
+  std::atomic<bool> has_resend_grace =
+      false;  ///< That set is not empty. Readable without the mutex.
 };
 
 }  // namespace rangefs

@@ -4,6 +4,7 @@
 #include "state/linux_compat/kernel_client_guard.h"
 #include "state/linux_compat/lock_users.h"
 #include "state/linux_compat/stale_page_guard.h"
+#include "state/linux_compat/stored_changes.h"
 #include "state/recovery/file_grace.h"
 #include "state/recovery/last_paths.h"
 #include "state/recovery/resend_grace.h"
@@ -113,6 +114,7 @@ void load_file_records(ServerState& server) {
   load_last_paths(server);
   load_restore_marks(server);
   load_downgrades(server, is_recorded);
+  erase_orphaned_changes(server);
 }
 
 void publish_grace_state(ServerState& server) {
@@ -132,7 +134,8 @@ void release_recovery(EventContext& context, const Recovery& recovery, Client* c
     if (client == nullptr || file->find_holder(*client) == nullptr) {
       end_stale_page_guard(server, *file, recovery.record_id);
       if (client != nullptr) {
-        server.raise_barrier(server.store.erase_row<ClientFileRow>({recovery.record_id, file_id}));
+        const std::scoped_lock client_lock{client->mutex};
+        server.raise_barrier(erase_client_file(server, *client, file_id));
       }
     }
     release_grace_reference(context, *file);
@@ -239,7 +242,7 @@ void revoke_absent_clients(
     const auto& recovery = recoveries.emplace_back(std::move(entry->second));
     server.absent_clients.erase(entry);
     // Erased under the mutex, so that a client returning now writes its new record after this.
-    server.raise_barrier(server.store.erase_row<ClientRow>({recovery->record_id}));
+    server.raise_barrier(erase_client_record(server, recovery->record_id));
   }
   lock.unlock();
   for (const auto& recovery : recoveries) {
@@ -301,6 +304,8 @@ Status complete_reclaim(Compound& compound) {
     if (client.is_reclaim_complete.exchange(true)) return Status::kCompleteAlready;
     if (KernelClientGuard{compound}.complete_reclaim()) {
       resend_file_ids = list_file_ids(client.recovery->files);
+      client.kernel.resend_file_ids = {resend_file_ids.begin(), resend_file_ids.end()};
+      client.kernel.has_resend_grace = !resend_file_ids.empty();
     }
     if (!server.options.has_server_wide_grace) {
       recovery = std::move(client.recovery);

@@ -2,6 +2,7 @@
 
 #include "state/linux_compat/kernel_client_guard.h"
 #include "state/recovery/file_grace.h"
+#include "state/session/client_record.h"
 
 namespace rangefs {
 namespace {
@@ -11,6 +12,16 @@ struct ResendGrace {
   std::vector<FileId> file_ids;
 };
 
+/// Requires the file's mutex.
+void release_file_record(ServerState& server, Client& client, FileId file_id) {
+  const std::scoped_lock lock{client.mutex};
+  client.kernel.resend_file_ids.erase(file_id);
+  client.kernel.has_resend_grace = !client.kernel.resend_file_ids.empty();
+  if (!client.files.contains(file_id)) {
+    server.raise_barrier(erase_client_file(server, client, file_id));
+  }
+}
+
 void schedule_release(ServerState& server, const std::shared_ptr<ResendGrace>& grace) {
   server.timers.add_timer(server.get_lease_time() + kTickInterval, [grace](EventContext& context) {
     if (!are_resends_settled(context.server, *grace->client)) {
@@ -18,6 +29,7 @@ void schedule_release(ServerState& server, const std::shared_ptr<ResendGrace>& g
     }
     for (const FileId file_id : grace->file_ids) {
       const LockedFile file = context.server.files.lock_file(file_id);
+      release_file_record(context.server, *grace->client, file_id);
       --file->resend_grace_count;
       release_grace_reference(context, *file);
     }

@@ -50,8 +50,19 @@ LogPosition record_client_file(ServerState& server, Client& client, FileId file_
 
 LogPosition erase_client_file(ServerState& server, Client& client, FileId file_id) {
   client.files.erase(file_id);
-  if (client.is_revoked || find_recovered_access(client, file_id) != nullptr) return 0;
+  if (client.is_revoked || find_recovered_access(client, file_id) != nullptr ||
+      client.kernel.resend_file_ids.contains(file_id)) {
+    return 0;
+  }
   return server.store.erase_row<ClientFileRow>({client.record_id, file_id});
+}
+
+LogPosition erase_client_record(ServerState& server, uint64_t record_id) {
+  const LogPosition position = server.store.erase_row<ClientRow>({record_id});
+  if (server.store.find_row<ChangingClientRow>({record_id})) {
+    server.store.erase_row<ChangingClientRow>({record_id});
+  }
+  return position;
 }
 
 LogPosition restore_client_record(ServerState& server, Client& client) {

@@ -31,8 +31,12 @@ LogPosition create_client_record(ServerState& server, Client& client);
 LogPosition record_client_file(ServerState& server, Client& client, FileId file_id,
                                uint32_t access);
 
-/// Removes the file from `client.files`, and from the record unless it may still be reclaimed.
+/// Removes the file from `client.files`, and from the record unless it may still be reclaimed
+/// or is in grace for the client's resends.
 LogPosition erase_client_file(ServerState& server, Client& client, FileId file_id);
+
+/// For a client ID that has ended. Also erases its stored pending changes.
+LogPosition erase_client_record(ServerState& server, uint64_t record_id);
 
 /// Writes the whole record of a dormant client again.
 LogPosition restore_client_record(ServerState& server, Client& client);

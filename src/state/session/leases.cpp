@@ -19,7 +19,7 @@ void mark_revoked(EventContext& context, const std::shared_ptr<Client>& client,
                             static_cast<size_t>(client->delegation_count)};
   }
   if (client->record_id != 0) {
-    const LogPosition position = server.store.erase_row<ClientRow>({client->record_id});
+    const LogPosition position = erase_client_record(server, client->record_id);
     if (revocation) server.raise_barrier(position);
   }
   client->is_revoked = true;  // Last: other threads drop the client's state once they see it.

@@ -105,6 +105,29 @@ struct ImportedFenceRow {
   uint64_t fence_id = 0;
 };
 
+/// A kernel client that has had a PendingChangeRow. The key is that of its ClientRow.
+struct ChangingClientRow {
+  static constexpr MetadataTable kTable{42};
+
+  std::array<uint8_t, 8> verifier{};  ///< Of the boot that sent the changes.
+};
+
+/// Requests that a kernel client will send again; see state/linux_compat/stored_changes.h. The key
+/// is the client's record ID and a hash of the request.
+struct PendingChangeRow {
+  using Parent = ChangingClientRow;
+  static constexpr MetadataTable kTable = Parent::kTable;
+
+  uint32_t retry_count = 0;
+  uint32_t refused_retry_count = 0;
+  bool is_superseded = false;
+  FileId written_file_id = 0;  ///< 0 unless the request is a WRITE.
+  uint64_t first_offset = 0;
+  uint64_t last_offset = 0;
+
+  bool operator==(const PendingChangeRow&) const = default;
+};
+
 /// A range that a kernel client has changed from exclusive to shared. The key is a record ID.
 struct DowngradeRow {
   static constexpr MetadataTable kTable{24};
@@ -152,9 +175,9 @@ struct UndelegatedFileRow {
   static constexpr MetadataTable kTable{27};
 };
 
-using RecordRows =
-    std::tuple<CallRecord, ClientRow, ClientFileRow, GraceRow, RestoreMarkRow, LastPathRow,
-               StalePageRow, KernelClientRow, LockUsersRecordedRow, ImportedFenceRow, DowngradeRow,
-               AuditEventRow, WildcardRow, CoveredFileRow, UndelegatedFileRow>;
+using RecordRows = std::tuple<CallRecord, ClientRow, ClientFileRow, GraceRow, RestoreMarkRow,
+                              LastPathRow, StalePageRow, KernelClientRow, LockUsersRecordedRow,
+                              ImportedFenceRow, DowngradeRow, ChangingClientRow, PendingChangeRow,
+                              AuditEventRow, WildcardRow, CoveredFileRow, UndelegatedFileRow>;
 
 }  // namespace rangefs
