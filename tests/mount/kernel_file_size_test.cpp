@@ -39,6 +39,23 @@ TEST(KernelFileSizeTest, OnlyAnAnsweredWriteReplacesTheBarrier) {
   }
 }
 
+TEST(KernelFileSizeTest, ARestoredSizeNeedsARefreshThatBeginsAfterItsCall) {
+  KernelFileSize kernel_size;
+  kernel_size.record_report(8);
+  kernel_size.record_forced_size(8);
+  kernel_size.refresh_sizes([&] {
+    kernel_size.record_report(16);
+    kernel_size.record_locked_request();
+    return true;
+  });
+  EXPECT_FALSE(kernel_size.has_unfinished_call());
+  EXPECT_TRUE(kernel_size.may_have_undone_refresh());
+  kernel_size.refresh_sizes([] { return false; });
+  EXPECT_TRUE(kernel_size.may_have_undone_refresh());
+  refresh_to_size(kernel_size, 16);
+  EXPECT_FALSE(kernel_size.may_have_undone_refresh());
+}
+
 TEST(KernelFileSizeTest, EachPreemptedWriteCanRaiseALaterSize) {
   KernelFileSize kernel_size;
   kernel_size.record_report(100);

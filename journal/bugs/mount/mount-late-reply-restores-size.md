@@ -17,3 +17,8 @@ can also meet a preempted caller. Both run with `--link` too.
 
 `mount/preempted-caller-restores-old-size` forces the preempted caller, by withholding the mount's reply to the kernel. Without the wait
 for the inode's lock it fails, while the case with the late reply passes.
+
+**Regression.** The barrier for appends (3.10) also takes the inode's lock after a refresh. If it arrived before the refresh's check
+for an unfinished call, it erased the record of that call, and nobody refreshed again. With 10 copies on 4 CPUs,
+`mount/setattr-reply-restores-old-size` lost one or two stores in 11 of 40 runs, and 0.4.0 in 0 of 20. `KernelFileSize` now remembers
+that such a call has ended until a later refresh succeeds: 0 of 40. `KernelFileSizeTest` forces that order.

@@ -96,7 +96,7 @@ bool Revalidator::refresh_file(Inode& inode, const Completion& barrier_waiter) {
   lock.unlock();
   if (!refresher_.refresh_size(inode, opener_id)) return false;
   start_barrier(inode, barrier_waiter);
-  if (inode.kernel_size.has_unfinished_call()) start_refresh(inode);
+  if (inode.kernel_size.may_have_undone_refresh()) start_refresh(inode);
   if (inode.is_mapped && !invalidator_.invalidate_pages(inode.node_id, *inode.mapped_file))
     return false;
   lock.lock();
@@ -363,7 +363,7 @@ void Revalidator::apply_list(uint32_t group_index,
     const bool was_stale = group.stale_filehandles.erase(handle.bytes) > 0;
     updates.push_back({file->second,
                        was_stale || !inode.kernel_size.is_exactly(size) ||
-                           inode.kernel_size.has_unfinished_call(),
+                           inode.kernel_size.may_have_undone_refresh(),
                        inode.is_mapped});
   }
   for (const auto& [filehandle, refresh_count] : std::exchange(group.stale_filehandles, {})) {
@@ -562,8 +562,8 @@ void Revalidator::start_attempt(const UpdatePointer& running, int deferral_count
     return is_done;
   };
   invalidator_.run_task(inode->node_id, apply, [=, this](bool is_done) {
-    const bool may_be_undone =
-        !is_applied && running->update.has_stale_size && inode->kernel_size.has_unfinished_call();
+    const bool may_be_undone = !is_applied && running->update.has_stale_size &&
+                               inode->kernel_size.may_have_undone_refresh();
     if (!is_done || !(running->is_deferred || may_be_undone))
       return finish_update(running, is_done);
     mark_update_slow(running);

@@ -25,6 +25,7 @@ void KernelFileSize::record_forced_size(uint64_t size) {
 
 void KernelFileSize::record_locked_request(uint64_t gap_end_offset) {
   const std::lock_guard lock(mutex_);
+  if (can_call_undo_refresh()) first_lasting_refresh_ = refresh_count_ + 1;
   if (forced_size_.value_or(latest_) != latest_) add_size(*forced_size_);
   gap_offset_ = get_min_size();
   // The kernel drops the pages that are wholly in the gap.
@@ -35,6 +36,7 @@ void KernelFileSize::record_locked_request(uint64_t gap_end_offset) {
 
 void KernelFileSize::record_absence_of_writes() {
   const std::lock_guard lock(mutex_);
+  if (can_call_undo_refresh()) first_lasting_refresh_ = refresh_count_ + 1;
   replaced_sizes_.clear();
   next_part_offset_.reset();
   write_end_offsets_.clear();
@@ -113,8 +115,12 @@ KernelFileSize::UnstableBytes KernelFileSize::get_unstable_bytes() const {
 
 bool KernelFileSize::has_unfinished_call() const {
   const std::lock_guard lock(mutex_);
-  return forced_size_.value_or(latest_) != latest_ || gap_offset_ < gap_end_offset_ ||
-         write_end_offsets_.get_max_size() > latest_;
+  return can_call_undo_refresh();
+}
+
+bool KernelFileSize::may_have_undone_refresh() const {
+  const std::lock_guard lock(mutex_);
+  return can_call_undo_refresh() || last_successful_refresh_ < first_lasting_refresh_;
 }
 
 uint64_t KernelFileSize::get_refresh_count() const {
@@ -164,6 +170,11 @@ void KernelFileSize::add_size(uint64_t size) {
   };
   add_to(sizes_);
   if (is_refreshing_) add_to(refreshed_sizes_);
+}
+
+bool KernelFileSize::can_call_undo_refresh() const {
+  return forced_size_.value_or(latest_) != latest_ || gap_offset_ < gap_end_offset_ ||
+         write_end_offsets_.get_max_size() > latest_;
 }
 
 uint64_t KernelFileSize::get_min_size() const {

@@ -64,6 +64,9 @@ class KernelFileSize {
   [[nodiscard]] UnstableBytes get_unstable_bytes() const;
   /// Whether a call that may still hold the inode's lock can restore an old size or zero a gap.
   [[nodiscard]] bool has_unfinished_call() const;
+  /// Also true if such a call has ended since the last successful refresh began. Any request with
+  /// the inode's lock shows that end, at any time.
+  [[nodiscard]] bool may_have_undone_refresh() const;
   /// The number of refreshes that have begun.
   [[nodiscard]] uint64_t get_refresh_count() const;
   /// Whether a refresh that began after `get_refresh_count` returned `count` has succeeded.
@@ -82,12 +85,14 @@ class KernelFileSize {
   // These require `mutex_`.
   void add_size(uint64_t size);
   [[nodiscard]] uint64_t get_min_size() const;
+  [[nodiscard]] bool can_call_undo_refresh() const;
 
   mutable std::mutex mutex_;
   uint64_t latest_ = 0;
   uint64_t size_before_refresh_ = 0;
   uint64_t refresh_count_ = 0;
   uint64_t last_successful_refresh_ = 0;
+  uint64_t first_lasting_refresh_ = 0;  // A call can have undone the earlier ones.
   std::optional<uint64_t> forced_size_;
   uint64_t gap_offset_ = 0;
   uint64_t gap_end_offset_ = 0;
