@@ -15,7 +15,10 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer
                     -fno-semantic-interposition)
 add_link_options(LINKER:--as-needed)
+set(RANGEFS_TEST_TIMEOUT 600)
 if(RANGEFS_SANITIZERS)
+  # A simulation takes seven times as long with ThreadSanitizer.
+  set(RANGEFS_TEST_TIMEOUT 1500)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -DNDEBUG")
   add_compile_options(-fsanitize=${RANGEFS_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${RANGEFS_SANITIZERS})
@@ -49,5 +52,5 @@ function(rangefs_add_test name)
   target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
   set_property(TARGET ${name}_test PROPERTY CROSSCOMPILING_EMULATOR ${RANGEFS_ISOLATE})
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES LABELS ${name} TIMEOUT 600)
+                       PROPERTIES LABELS ${name} TIMEOUT ${RANGEFS_TEST_TIMEOUT})
 endfunction()
