@@ -8,16 +8,18 @@ The cases passed on Linux 7.3, on which the fence was developed.
 |---|---|---|---|
 | 16.3 | `EIO` for a LOOKUP that was pending at a loss | The second LOOKUP succeeded, and so did the `unlink`, after the fence had ended. | The LOOKUP succeeds, and the change of the same system call fails with `EIO`. |
 | 16.4 | `EIO` for each LOOKUP of a revoked process | Its `stat` unmounted a file system below the mount. | Its LOOKUP is admitted. Its other requests are still refused. |
-| 16.5 | `EACCES` for squashed root in a user's private directory | That user's `getcwd` failed. | In part: the LOOKUP returns the known entry, and the GETATTR that follows fails. |
+| 16.5 | `EACCES` for squashed root in a user's private directory | That user's `getcwd` failed. | None. |
 
 For 16.3 the mount recognizes the call by its number and arguments in `/proc`. No request shows the end of a call, so an identical
 repetition of one that ended without a change fails once. If the call is unreadable, the LOOKUP fails with `ENOMEM`, which every
 kernel reports.
 
-For 16.5 that is exact only if a GETATTR must follow, so `DeniedLookupTable` lists those calls, and keeps the kernel from caching the
-directory's attributes meanwhile. A `mkdir` would give `EEXIST` without one, and an `O_PATH` open would succeed. Such calls, and
-untraceable ones, still drop the entry: `--change` fails on 6.12. Refusing the parent's GETATTR does not work, since the kernel caches
-it for all callers, and a `stat` of the parent sends the same request.
+**A failed attempt at 16.5** (commit 9a38313). The denied LOOKUP returned the known entry, and the GETATTR that follows in the same
+call failed instead. The mount invalidated the directory's attributes and gave them no timeout meanwhile. That kept `getcwd` working on
+6.1 and 6.12, for read-only calls only: a `mkdir` sends no such GETATTR. But while the owner called `stat` in a loop, a `stat` by root
+succeeded in 1 of 5 runs of 800 calls on a loaded host. The likely cause, not confirmed, is that the kernel reads its invalidation mask
+and its timeout without a lock. A missed denial is worse than the fault, so the change was removed. Refusing the parent's GETATTR
+does not work either: the kernel caches it for all callers, and a `stat` of the parent sends the same request.
 
 **Rejected.** `EINTR`: programs repeat the call, and so make the change. Refusing the second LOOKUP as well: the entry is dropped by
 then. Refusing an untraceable thread's next change: callers outside the PID namespace all have ID 0, so another could take the refusal.

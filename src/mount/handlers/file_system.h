@@ -15,7 +15,6 @@
 #include "mount/inodes/inode_table.h"
 #include "mount/inodes/open_handle.h"
 #include "mount/locks/description_lock_table.h"
-#include "mount/names/denied_lookup_table.h"
 #include "mount/names/directory_cache.h"
 #include "mount/names/open_predictor.h"
 #include "mount/process/credential_cache.h"
@@ -125,8 +124,6 @@ class FileSystem {
   void reply_file_attributes(InterruptMonitor::Ticket ticket, OpenPredictor::Thread thread,
                              const std::shared_ptr<Inode>& inode,
                              const client::Attributes& attributes);
-  /// See DeniedLookupTable. Returns whether it has replied.
-  bool try_defer_denial(const Lookup& lookup);
   void get_directory_attributes(fuse_req_t request, const std::shared_ptr<Inode>& inode);
   /// For a request that names an entry. A directory that the server no longer has is empty.
   static void reply_entry_error(fuse_req_t request, const client::Error& error) {
@@ -371,7 +368,6 @@ class FileSystem {
   InodeTable inodes_;
   DirectoryCache directory_cache_;
   RestartedCallTable restarted_calls_;
-  DeniedLookupTable denied_lookups_;
   HandleTable<OpenHandle> files_;
   const std::shared_ptr<DescriptionLockTable> description_locks_ =
       std::make_shared<DescriptionLockTable>();

@@ -180,26 +180,9 @@ void FileSystem::finish_lookup(const Lookup& lookup,
                                const client::Result<DirectoryCache::Entry>& found,
                                std::string link_target) {
   if (!interrupts_.finish_request(lookup.ticket)) return;
-  if (!found && client::get_errno(found.error()) == EACCES && try_defer_denial(lookup)) return;
   if (!found) return reply_entry_error(lookup.ticket.request, found.error());
   reply_entry(lookup.ticket.request, lookup.directory->node_id, lookup.name, *found,
               std::move(link_target));
-}
-
-bool FileSystem::try_defer_denial(const Lookup& lookup) {
-  const fuse_ino_t parent = lookup.directory->node_id;
-  const auto directory = inodes_.find_directory(parent, lookup.name);
-  const auto attributes = directory ? directory->last_attributes.get_attributes() : std::nullopt;
-  if (!attributes) return false;
-  const SystemCall call = read_system_call(lookup.thread.thread_id);
-  if (!DeniedLookupTable::needs_attributes(call)) return false;
-  const fuse_entry_param entry =
-      make_entry(parent, lookup.name, {.handle = directory->handle, .attributes = *attributes});
-  denied_lookups_.add_denial(lookup.thread.thread_id, entry.ino, call);
-  // The kernel then also discards the replies to earlier GETATTR requests.
-  KernelChannel::invalidate_attributes(entry.ino);
-  fuse_reply_entry(lookup.ticket.request, &entry);
-  return true;
 }
 
 bool FileSystem::needs_restart(const RestartedCallTable::Call& call, fuse_ino_t node_id) {
@@ -442,17 +425,13 @@ void FileSystem::reply_file_attributes(InterruptMonitor::Ticket ticket,
 
 void FileSystem::get_directory_attributes(fuse_req_t request, const std::shared_ptr<Inode>& inode) {
   using CachedAttributes = DirectoryCache::CachedAttributes;
-  if (denied_lookups_.take_denial(fuse_req_ctx(request)->pid, inode->node_id)) {
-    return static_cast<void>(fuse_reply_err(request, EACCES));
-  }
   const client::Caller caller = credentials_.get_credentials(request);
   const auto wait = restarted_calls_.take_wait(fuse_req_ctx(request)->pid, inode->node_id);
   inodes_.confirm_move(*inode, fuse_req_ctx(request)->pid);
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
   const auto reply =
       make_query_callback<CachedAttributes>(ticket, [=, this](const CachedAttributes& cached) {
-        const bool may_cache = !restarted_calls_.is_awaiting_getattr(inode->node_id) &&
-                               !denied_lookups_.has_denial(inode->node_id);
+        const bool may_cache = !restarted_calls_.is_awaiting_getattr(inode->node_id);
         reply_attributes(request, *inode, cached.attributes,
                          may_cache ? cached.timeout : Duration{});
       });

@@ -23,11 +23,6 @@ timespec LastAttributes::get_modify_time() {
   return attributes_ ? attributes_->modify_time : timespec{};
 }
 
-std::optional<client::Attributes> LastAttributes::get_attributes() {
-  const std::lock_guard lock(mutex_);
-  return attributes_ ? std::optional{*attributes_} : std::nullopt;
-}
-
 client::Result<client::Attributes> LastAttributes::substitute_if_removed(
     client::Result<client::Attributes> result, const client::AttributeChanges& changes) {
   if (result || !is_stale(result.error())) return result;

@@ -2,7 +2,6 @@
 
 #include <memory>
 #include <mutex>
-#include <optional>
 
 #include "rangefs/error.h"
 #include "rangefs/types.h"
@@ -22,7 +21,6 @@ class LastAttributes {
  public:
   void record_report(const client::Attributes& attributes);
   [[nodiscard]] timespec get_modify_time();
-  [[nodiscard]] std::optional<client::Attributes> get_attributes();
   /// Returns `result`, unless it shows that the file was removed. Then
   /// applies `changes` to the copy, and returns that with a link count of 0.
   [[nodiscard]] client::Result<client::Attributes> substitute_if_removed(
