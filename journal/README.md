@@ -130,6 +130,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [The block store](design/storage/block-store.md)
 - [Commit latency while checkpoints run](design/storage/checkpoint-latency.md)
 - [The rate of locked durable updates](design/storage/durable-update-rate.md)
+- [An epoch ID also records where the previous epoch ended](design/storage/epoch-ends.md)
 - [A random ID for each epoch](design/storage/epoch-ids.md)
 - [One log with group commit](design/storage/group-commit-log.md)
 - [A log that grows with the store](design/storage/log-growth.md)
@@ -302,6 +303,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [One unresolvable member name blocked all referrals](bugs/cluster/cluster-unresolvable-member.md)
 - [A path reached another volume after the loss of etcd's data](bugs/cluster/cluster-volume-id-reuse.md)
 - [A volume's parent could be renamed on its own group](bugs/cluster/cluster-volume-parent-rename.md)
+- [Cluster commands reported success for a lost or unchanged volume (15.11, 15.12)](bugs/cluster/commands-hid-lost-or-unchanged-volumes.md)
 - [Other groups refused the server's own mount (7.4)](bugs/cluster/host-mount-refused-by-other-groups.md)
 - [One group's outage stalls the others (8.8, open)](bugs/cluster/one-outage-stalls-other-groups.md)
 - [A parent's mode did not protect a volume (9.6)](bugs/cluster/parent-mode-did-not-protect-a-volume.md)
@@ -392,6 +394,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [An orphan of a lock holder passed the mount's fence](bugs/mount/orphan-passed-the-fence.md)
 - [`revoke --pid` could deadlock with an execve (9.16)](bugs/mount/process-revocation-blocked-execve.md)
 - [`revoke --pid` delayed every unlock of the mount](bugs/mount/process-revocation-delayed-all-unlocks.md)
+- [A restarted mount exposed the directory under it (16.1)](bugs/mount/remount-exposes-local-directory.md)
 - [A remount fenced a process that had no lock](bugs/mount/remount-fenced-a-process-without-a-lock.md)
 - [A removal emptied the descriptors of a moved directory (4.4)](bugs/mount/removal-of-a-moved-directory.md)
 - [A restarted mount had no fence](bugs/mount/restarted-mount-had-no-fence.md)
@@ -401,6 +404,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A sharer with a second descriptor passed the fence](bugs/mount/sharer-with-a-second-descriptor-passed-the-fence.md)
 - [SIGINT left an unused mount in place](bugs/mount/sigint-left-an-unused-mount.md)
 - [Squashed root passed a private directory through the mount's cache](bugs/mount/squashed-root-used-cached-names.md)
+- [An open with O_TRUNC truncated after its lock had passed on (16.2)](bugs/mount/truncating-open-pending-at-lock-loss.md)
 - [An `unlink` behind a new write blocked its directory](bugs/mount/unlink-behind-a-new-write.md)
 - [A detached mount unmounted its successor](bugs/mount/unmount-of-a-successor.md)
 - [A link and a volume's first lookup blocked their directory (4.10)](bugs/mount/waits-under-a-directory-lock.md)
@@ -420,6 +424,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [The last copy accepted a revoked client, and an old directory hid its membership](bugs/replication/last-copy-accepted-a-revoked-client.md)
 - [The last surviving copy granted a held lock (7.20, fixed)](bugs/replication/last-copy-granted-a-held-lock.md)
 - [A member bound its loopback alias (7.15, fixed)](bugs/replication/member-bound-its-loopback-alias.md)
+- [A member ignored its store ID file](bugs/replication/member-ignored-its-store-id-file.md)
 - [No takeover just after a complete snapshot (7.25, open, not attempted)](bugs/replication/no-takeover-after-a-complete-snapshot.md)
 - [Old disk images elected each other](bugs/replication/old-disk-images-elected-each-other.md)
 - [A pair's snapshot destroyed the second copy first](bugs/replication/pair-snapshot-destroyed-the-second-copy.md)
@@ -429,6 +434,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A read failed although other members had the block](bugs/replication/read-error-despite-intact-replicas.md)
 - [Removing a member stopped the group](bugs/replication/removing-a-member-stopped-the-group.md)
 - [A replaced primary answered administration commands](bugs/replication/replaced-primary-answered-commands.md)
+- [A restored etcd elected a stale member](bugs/replication/restored-etcd-elected-a-stale-member.md)
 - [Returning members served beside the last copy](bugs/replication/returning-members-served-beside-the-last-copy.md)
 - [A rewind hid the earlier log (7.12, fixed)](bugs/replication/rewind-hid-the-earlier-log.md)
 - [A primary handed over when readers saturated its link](bugs/replication/saturated-primary-handed-over.md)
@@ -441,6 +447,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A standby with an equal disk deadlocked](bugs/replication/standby-with-an-equal-disk-deadlocked.md)
 - [A primary with one starved standby does not hand over (7.21, open, attempt failed)](bugs/replication/starved-only-standby-gets-no-handover.md)
 - [A switchover excludes the last member of 0.3.0 (7.22, open, attempt failed)](bugs/replication/switchover-excludes-the-earlier-primary.md)
+- [A switchover just after etcd had failed stopped the group](bugs/replication/switchover-just-after-etcd-failed.md)
 - [A switchover waited for a stalled block pool (7.18, fixed)](bugs/replication/switchover-waited-for-a-stalled-pool.md)
 - [An unreadable log blocked a catch-up (7.16, fixed)](bugs/replication/unreadable-log-blocked-catch-up.md)
 

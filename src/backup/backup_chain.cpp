@@ -16,21 +16,23 @@ bool is_older(const BackupFile& first, const BackupFile& second) {
   return get_age(first) < get_age(second);
 }
 
-/// Whether the epoch IDs that have been read show that `newest` does not continue `file`.
-bool has_other_history(const BackupFile& file, const BackupFile& newest) {
-  if (file.get_epoch_ids().empty()) return false;
-  const EpochId& id = file.get_epoch_ids().back();
-  const std::vector<EpochId>& ancestor_ids = newest.get_epoch_ids();
-  const bool is_forgotten = !ancestor_ids.empty() && id.epoch < ancestor_ids.front().epoch;
-  return !is_forgotten && std::ranges::count(ancestor_ids, id) == 0;
+HistoryPoint get_history_point(const BackupFile& file) {
+  HistoryPoint point{.position = file.get_header().value_or(BackupHeader{}).cursor.position};
+  if (!file.get_epoch_ids().empty()) point.last_id = file.get_epoch_ids().back();
+  return point;
 }
 
 /// After the rollback of a data directory, positions do not tell which backup is the newest. The
-/// times only add refusals: for backups without epoch IDs, and for a rollback within one epoch.
+/// times only add refusals: where the epoch IDs prove nothing, and within one epoch, which a server
+/// that is restored with its memory continues. Requires that the rows have been read.
 IoResult<> check_is_newest(const BackupFile& newest, const std::vector<BackupFile>& unused_files) {
+  const HistoryPoint newest_point = get_history_point(newest);
   for (const BackupFile& file : unused_files) {
+    const HistoryPoint point = get_history_point(file);
+    const Ancestry ancestry = find_ancestry(point, newest.get_epoch_ids(), newest_point.position);
+    if (ancestry == Ancestry::kAncestor && point.last_id != newest_point.last_id) continue;
     const bool is_later = file.get_create_time() > newest.get_create_time();
-    if (!is_later && !has_other_history(file, newest)) continue;
+    if (!is_later && ancestry != Ancestry::kDiverged) continue;
     return make_io_error(IoErrorKind::kInvalid,
                          "{} {} {} but does not continue it; name only one of them, with its bases",
                          file.get_name(), is_later ? "was taken after" : "may be newer than",
@@ -61,6 +63,12 @@ IoResult<BackupChain> BackupChain::open(const std::vector<std::filesystem::path>
   return chain;
 }
 
+IoResult<> BackupChain::check_files(std::vector<BackupFile> files) {
+  auto chain = select_files(files);
+  RANGEFS_RETURN_IF_ERROR(chain);
+  return check_is_newest(chain->get_newest(), files);
+}
+
 IoResult<BackupChain> BackupChain::select_files(std::vector<BackupFile>& files) {
   auto next = std::max_element(files.begin(), files.end(), is_older);
   for (const BackupFile& file : files) {
@@ -82,10 +90,7 @@ IoResult<BackupChain> BackupChain::select_files(std::vector<BackupFile>& files) 
     const BackupFile& file = chain.files_.emplace_back(std::move(*next));
     files.erase(next);
     const uint64_t base_id = file.get_header().value_or(BackupHeader{}).base_backup_id;
-    if (base_id == 0) {
-      RANGEFS_RETURN_IF_ERROR(check_is_newest(chain.get_newest(), files));
-      return chain;
-    }
+    if (base_id == 0) return chain;
     next = std::find_if(files.begin(), files.end(), [&](const BackupFile& other) {
       return other.get_header() && other.get_header()->backup_id == base_id;
     });

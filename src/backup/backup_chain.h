@@ -15,8 +15,9 @@ class BackupChain {
   static IoResult<BackupChain> open(const std::vector<std::filesystem::path>& paths,
                                     const BackupFile::Observer& observer = {});
 
-  /// The same for open files, which must not be empty. Those that are not needed stay in `files`.
-  static IoResult<BackupChain> select_files(std::vector<BackupFile>& files);
+  /// Fails if `open` or `visit_rows` would refuse the combination of `files`, which must not be
+  /// empty, and whose rows have been read.
+  static IoResult<> check_files(std::vector<BackupFile> files);
 
   /// The methods below require that it has a header.
   [[nodiscard]] BackupFile& get_newest() { return files_.front(); }
@@ -31,6 +32,8 @@ class BackupChain {
   void report_damage(TransferReport& report) const;
 
  private:
+  /// Those that are not needed stay in `files`.
+  static IoResult<BackupChain> select_files(std::vector<BackupFile>& files);
   IoResult<> limit_sizes(BackupFile& base);
 
   std::vector<BackupFile> files_;

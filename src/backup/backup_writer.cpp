@@ -76,7 +76,7 @@ class BackupWriter {
       return make_io_error(IoErrorKind::kInvalid, "the base is a backup of another store");
     }
     if (base && view_.has_ancestor(base->cursor.position) &&
-        (!base_epoch_id || store_.has_epoch_id(*base_epoch_id)) &&
+        store_.find_ancestry({base_epoch_id, base->cursor.position}) != Ancestry::kDiverged &&
         (!base_epoch_start || *base_epoch_start == find_epoch_start(base->cursor.position))) {
       header.base_backup_id = base->backup_id;
       base_position_ = base->cursor.position;

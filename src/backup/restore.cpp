@@ -113,7 +113,7 @@ IoResult<> verify_backups(const BackupPaths& backup_paths, TransferReport& repor
     // The bases of a backup that comes through a pipe are probably compressed too.
     if (ancestry.reaches_full_backup() || !files.front().is_regular_file()) return {};
   }
-  return BackupChain::select_files(files).map([](const BackupChain&) {});
+  return BackupChain::check_files(std::move(files));
 }
 
 IoResult<> restore_store(const BackupPaths& backup_paths,

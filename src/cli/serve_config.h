@@ -23,7 +23,7 @@ namespace rangefs {
 /// The validated settings of `rangefs serve`.
 struct ServeConfig {
   std::filesystem::path data_directory;
-  std::filesystem::path store_id_file;  ///< See cli/store_id_file.h.
+  std::filesystem::path store_id_file;  ///< See StoreIdFile.
   TransportOptions transport;
   NfsServerOptions nfs;
   StoreOptions store;

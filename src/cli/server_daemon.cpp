@@ -8,10 +8,10 @@
 #include "backup/backup_service.h"
 #include "backup/snapshot_service.h"
 #include "cli/group/replication_admin.h"
-#include "cli/store_id_file.h"
 #include "cluster/mount_hosts.h"
 #include "net/local_peer.h"
 #include "replication/membership/replica_disk.h"
+#include "replication/membership/store_id_file.h"
 
 namespace rangefs {
 namespace {
@@ -83,17 +83,18 @@ tl::expected<void, std::string> ServerDaemon::start_single_server() {
 }
 
 tl::expected<void, std::string> ServerDaemon::start_group_member() {
-  auto node = ReplicaNode::start(
-      {config_.group_config, config_.node_name, config_.data_directory, config_.store},
-      {.start_service = std::bind_front(&ServerDaemon::start_service, this),
-       .stop_service =
-           [this] {
-             stop_service();
-             delay_standby_listener();
-           },
-       .is_service_ready = [this] { return is_service_ready(); },
-       .on_primary_lost = [this] { delay_standby_listener(); },
-       .on_failure = exit_after_failure});
+  auto node =
+      ReplicaNode::start({config_.group_config, config_.node_name, config_.data_directory,
+                          config_.store, config_.store_id_file},
+                         {.start_service = std::bind_front(&ServerDaemon::start_service, this),
+                          .stop_service =
+                              [this] {
+                                stop_service();
+                                delay_standby_listener();
+                              },
+                          .is_service_ready = [this] { return is_service_ready(); },
+                          .on_primary_lost = [this] { delay_standby_listener(); },
+                          .on_failure = exit_after_failure});
   if (!node) return tl::make_unexpected(node.error());
   node_ = std::move(*node);
   RANGEFS_RETURN_IF_ERROR(start_admin());

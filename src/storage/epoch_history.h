@@ -30,6 +30,17 @@ struct EpochHistory {
            (get_epoch(lower) == get_epoch(position) && get_epoch(upper) == get_epoch(position));
   }
 
+  /// The last position of `epoch`, if that is finished and not forgotten. Otherwise the last one
+  /// before the current epoch, or 0.
+  [[nodiscard]] LogPosition find_end(std::optional<uint64_t> epoch) const {
+    LogPosition end = 0;
+    for (size_t index = 0; index < boundaries.size(); index += 2) {
+      end = boundaries[index];
+      if (get_epoch(end) == epoch) break;
+    }
+    return end;
+  }
+
   /// The last position of each finished epoch, and the first of the next one. Ascending.
   std::vector<LogPosition> boundaries;
 };

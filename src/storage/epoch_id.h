@@ -2,7 +2,10 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
+
+#include "storage/log_position.h"
 
 namespace rangefs {
 
@@ -11,19 +14,33 @@ namespace rangefs {
 ///
 /// Two logs with the same EpochId agree on every position that both have up to that epoch's end.
 struct EpochId {
+  static constexpr size_t kMaxCount = 1024;  ///< A store keeps the latest ones.
+
   uint64_t epoch = 0;
   std::array<uint8_t, 16> random_value{};
+  /// Where this history left the previous epoch with an ID. If there is none, or its end is not
+  /// known, the last position before `epoch`.
+  LogPosition previous_end = 0;
   bool operator==(const EpochId&) const = default;
 };
 
 /// Whether an epoch has different IDs in the two lists, which must ascend by epoch.
-inline bool have_diverged(std::span<const EpochId> first, std::span<const EpochId> second) {
-  auto other = second.begin();
-  for (const EpochId& id : first) {
-    while (other != second.end() && other->epoch < id.epoch) ++other;
-    if (other != second.end() && other->epoch == id.epoch && *other != id) return true;
-  }
-  return false;
-}
+bool have_diverged(std::span<const EpochId> first, std::span<const EpochId> second);
+
+/// What is known about a log: a position, and the last ID up to it, whose `previous_end` is unused.
+struct HistoryPoint {
+  std::optional<EpochId> last_id;
+  LogPosition position = 0;
+};
+
+enum class Ancestry : uint8_t {
+  kAncestor,
+  kDiverged,
+  kUnknown,  ///< The point's epoch has no ID, or is older than all that are kept.
+};
+
+/// Whether the log with the ascending `ids` passed through `point` on its way to `last_position`.
+Ancestry find_ancestry(const HistoryPoint& point, std::span<const EpochId> ids,
+                       LogPosition last_position);
 
 }  // namespace rangefs

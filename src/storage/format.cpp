@@ -47,8 +47,8 @@ std::function<uint64_t()> make_random_source(std::optional<uint64_t> seed) {
   };
 }
 
-EpochId generate_epoch_id(uint64_t epoch, std::optional<uint64_t> seed) {
-  EpochId id{epoch};
+EpochId generate_epoch_id(uint64_t epoch, LogPosition previous_end, std::optional<uint64_t> seed) {
+  EpochId id{.epoch = epoch, .previous_end = previous_end};
   if (seed) {
     std::ranges::generate(id.random_value, std::mt19937_64{*seed + epoch});
   } else {
@@ -58,8 +58,9 @@ EpochId generate_epoch_id(uint64_t epoch, std::optional<uint64_t> seed) {
 }
 
 std::optional<EpochId> decode_epoch_row(const MetadataKey& key, std::string_view value) {
-  EpochId id{key.child_id};
-  const bool is_valid = key == make_epoch_key(id.epoch) && decode_value(value, id.random_value);
+  EpochId id;
+  const bool is_valid =
+      key == make_epoch_key(key.child_id) && decode_value(value, id) && id.epoch == key.child_id;
   return is_valid ? std::optional{id} : std::nullopt;
 }
 

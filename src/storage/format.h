@@ -18,14 +18,14 @@ std::string encode_value(const T& value) {
 
 /// Reproducible with a seed. Without one, the values come from the kernel's generator.
 std::function<uint64_t()> make_random_source(std::optional<uint64_t> seed);
-EpochId generate_epoch_id(uint64_t epoch, std::optional<uint64_t> seed);
+EpochId generate_epoch_id(uint64_t epoch, LogPosition previous_end, std::optional<uint64_t> seed);
 
 // Metadata rows.
 
 inline constexpr MetadataKey kStoreIdKey{MetadataTable::kSettings, 1};       ///< 16 bytes
 inline constexpr MetadataKey kNextFileIdKey{MetadataTable::kSettings, 2};    ///< uint64_t
 inline constexpr MetadataKey kLeaseSecondsKey{MetadataTable::kSettings, 3};  ///< uint32_t
-/// The row of `EpochId::random_value`. With `epoch` 0, the key that covers all those rows.
+/// The row of an EpochId. With `epoch` 0, the key that covers all those rows.
 constexpr MetadataKey make_epoch_key(uint64_t epoch) {
   return {MetadataTable::kSettings, 4, epoch};
 }

@@ -83,8 +83,8 @@ class RecoveryStore : public StoreReader {
   /// Gives the current epoch an ID, unless it has one. Returns the ID and a position that includes
   /// it. Like `convert_legacy_records`, it must precede the epoch's changes to files.
   virtual std::pair<EpochId, LogPosition> record_epoch_id() = 0;
-  /// Whether the log has passed through that run of an epoch, among the last 1,024 with an ID.
-  [[nodiscard]] virtual bool has_epoch_id(const EpochId& id) const = 0;
+  /// Whether this log has passed through `point`.
+  [[nodiscard]] virtual Ancestry find_ancestry(const HistoryPoint& point) const = 0;
 
   /// Does nothing unless the file is an orphan.
   virtual void delete_orphan(FileId file_id) = 0;

@@ -9,6 +9,10 @@
 
 namespace rangefs::nfs {
 
+/// In SEQUENCE's status flags, after CHECK_EPOCH: the reply's last 8 bytes, which follow its
+/// results, are the server's durable log position.
+inline constexpr uint32_t kSequenceHasDurablePosition = 1U << 29;
+
 /// Names one run of a server on its store.
 struct ServerEpoch {
   uint64_t number = 0;
@@ -19,11 +23,12 @@ struct ServerEpoch {
 struct CheckEpochArgs {
   static constexpr Op kOp = Op::kCheckEpoch;
   std::optional<ServerEpoch> previous;  ///< From this client's last result.
+  uint64_t durable_position = 0;        ///< The highest one reported since that result, or 0.
 };
 
 struct CheckEpochResult {
-  /// The store lacks `previous`, so it has lost acknowledged changes and may repeat their change
-  /// attributes.
+  /// The store lacks `previous`, or left it before `durable_position`. So it has lost acknowledged
+  /// changes and may repeat their change attributes.
   bool is_rolled_back = false;
   ServerEpoch current;
 };

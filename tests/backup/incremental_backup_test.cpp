@@ -154,6 +154,7 @@ TEST_F(IncrementalBackupTest, RefusesToChooseBetweenTheHistoriesBeforeAndAfterAR
   EXPECT_THAT(restore_and_describe({"close", "monday"}), HasSubstr("ledger"));
   fs::remove_all(data_);
   fs::rename(get_path("copy"), data_);
+  create_file(*open_store(), "journal");
   back_up("tuesday");
   EXPECT_THAT(
       run_rangefs(1, {"restore", "--data-dir", output_, get_path("monday"), get_path("tuesday")}),

@@ -45,6 +45,7 @@ struct FuzzClient {
       } else if (reader.read_value<ReplyHeader>().is_success() && !reader.get_remaining().empty()) {
         const auto header = reader.read_value<nfs::CompoundReplyHeader>();
         for (uint32_t index = 0; index < header.result_count; ++index) read_result(reader);
+        if (std::exchange(has_durable_position, false)) reader.read_value<uint64_t>();
         RANGEFS_CHECK(reader.get_remaining().empty());
       }
       RANGEFS_CHECK(reader.is_valid());
@@ -92,8 +93,10 @@ struct FuzzClient {
   }
   void learn_result(nfs::Op, const nfs::SequenceResult& result) {
     if (result.slot_id < kSlotCount) sequence_ids[result.slot_id] = result.sequence_id;
+    has_durable_position = (result.status_flags & nfs::kSequenceHasDurablePosition) != 0;
   }
 
+  bool has_durable_position = false;  ///< In the reply that is being read.
   std::string owner;
   std::string credential;
   std::shared_ptr<RecordingConnection> connection = std::make_shared<RecordingConnection>();

@@ -238,6 +238,26 @@ TEST(ElectionTest, ARestartedMemberComparesLogsAgainBeforeItsPromotion) {
   EXPECT_EQ(report_member("c", 3), Role::Kind::kPrimary);
 }
 
+TEST(ElectionTest, ANewGroupHasTheStoreThatItsMembersExpect) {
+  for (const std::string expected_store_id : {"", "s", "other"}) {
+    SCOPED_TRACE(expected_store_id);
+    GroupMember member({.name = "a", .members = {"a", "b"}, .process_id = 1}, {});
+    member.receive_etcd_reply({true, std::nullopt}, {});
+    const TimePoint now = TimePoint{} + 2s;
+    member.receive_heartbeat(
+        {.sender = "b",
+         .recipient = "a",
+         .process_id = 2,
+         .echo_process_id = 1,
+         .echo_time = now,
+         .disk = {.is_ready = true, .store_id = "new", .expected_store_id = expected_store_id}},
+        now);
+    const GroupEffects effects =
+        member.run_timers({.is_ready = true, .store_id = "s", .disk_id = 1, .tail = {1, 9}}, now);
+    EXPECT_EQ(effects.etcd_request && effects.etcd_request->desired, expected_store_id != "other");
+  }
+}
+
 TEST_P(GroupMemberTest, ALateClaimWaitsForALeaseGrantedAfterItWasSent) {
   group_.etcd_request_delay = 3s;
   group_.cut_links = {{"a", "etcd"}, {"a", "b"}, {"a", "c"}};

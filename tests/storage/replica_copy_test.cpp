@@ -58,33 +58,67 @@ TEST(EpochIdTest, IsReplicatedAndSurvivesACheckpointAndASnapshot) {
   Node source{1};
   Node target{2};
   promote_node(source, 1);
-  const EpochId id = source.store->record_epoch_id().first;
+  const auto [id, position] = source.store->record_epoch_id();
   EXPECT_EQ(source.store->record_epoch_id().first, id);
   unwrap(source.store->write_checkpoint());
   source.open_store();
   copy_snapshot(source, target);
-  EXPECT_TRUE(target.store->has_epoch_id(id));
+  EXPECT_EQ(target.store->find_ancestry({id, position}), Ancestry::kAncestor);
 
   // Both continue alone.
   for (Node* node : {&source, &target}) promote_node(*node, 2);
   EXPECT_FALSE(have_diverged(source.store->list_epoch_ids(), target.store->list_epoch_ids()));
   const EpochId source_id = source.store->record_epoch_id().first;
   target.store->record_epoch_id();
-  EXPECT_FALSE(target.store->has_epoch_id(source_id));
+  EXPECT_EQ(target.store->find_ancestry({source_id}), Ancestry::kDiverged);
+  EXPECT_EQ(target.store->find_ancestry({id, position}), Ancestry::kAncestor);
+  EXPECT_EQ(target.store->find_ancestry({id, position + 1}), Ancestry::kDiverged);
   EXPECT_TRUE(have_diverged(source.store->list_epoch_ids(), target.store->list_epoch_ids()));
 }
 
 TEST(EpochIdTest, OnlyTheLatestAreKept) {
   Node node{1};
-  for (uint64_t epoch = 1; epoch <= EpochHistory::kMaxEpochCount + 2; ++epoch) {
+  for (uint64_t epoch = 1; epoch <= EpochId::kMaxCount + 2; ++epoch) {
     promote_node(node, epoch);
     node.store->record_epoch_id();
     unwrap(node.store->write_checkpoint());
     node.open_store();
   }
   const std::vector<EpochId> ids = node.store->list_epoch_ids();
-  EXPECT_EQ(ids.size(), EpochHistory::kMaxEpochCount);
+  EXPECT_EQ(ids.size(), EpochId::kMaxCount);
   EXPECT_EQ(ids.front().epoch, 3);
+  EXPECT_EQ(node.store->find_ancestry({EpochId{2}, ids.front().previous_end}), Ancestry::kUnknown);
+}
+
+TEST(EpochIdTest, FindsTheAncestryOfAPoint) {
+  const auto make_position = [](uint64_t epoch, uint64_t index) {
+    return (epoch << kEpochShift) + index;
+  };
+  // Epochs 1 and 4 have no ID, and the end of epoch 3 is forgotten.
+  const std::vector<EpochId> ids = {{2, {2}, make_position(1, 10)},
+                                    {3, {3}, make_position(2, 20)},
+                                    {5, {5}, make_position(4, 40)}};
+  const struct {
+    const char* name;
+    HistoryPoint point;
+    Ancestry expected;
+  } test_cases[] = {
+      {"no ID", {{}, make_position(1, 10)}, Ancestry::kUnknown},
+      {"no ID, past the end", {{}, make_position(1, 11)}, Ancestry::kDiverged},
+      {"unread ID", {{}, make_position(2, 5)}, Ancestry::kUnknown},
+      {"ID before the first", {EpochId{1, {1}}, make_position(1, 5)}, Ancestry::kDiverged},
+      {"at the end", {ids[0], make_position(2, 20)}, Ancestry::kAncestor},
+      {"past the end", {ids[0], make_position(2, 21)}, Ancestry::kDiverged},
+      {"another run", {EpochId{2, {9}}, make_position(2, 5)}, Ancestry::kDiverged},
+      {"no position", {ids[0]}, Ancestry::kUnknown},
+      {"forgotten end", {ids[1], make_position(3, 5)}, Ancestry::kUnknown},
+      {"absent ID", {EpochId{4, {3}}, make_position(4, 5)}, Ancestry::kDiverged},
+      {"last position", {ids[2], make_position(5, 50)}, Ancestry::kAncestor},
+      {"past the last position", {ids[2], make_position(5, 51)}, Ancestry::kDiverged},
+  };
+  for (const auto& [name, point, expected] : test_cases) {
+    EXPECT_EQ(find_ancestry(point, ids, make_position(5, 50)), expected) << name;
+  }
 }
 
 TEST(RandomReplicaCopyTest, StaleDivergedAndInterruptedReplicasBecomeExact) {

@@ -25,6 +25,13 @@ class Reply {
     if (status_ == nfs::Status::kOk && !reader_(results...)) status_ = nfs::Status::kBadXdr;
     return status_ == nfs::Status::kOk;
   }
+  /// Removes the position that follows the results. See `kSequenceHasDurablePosition`.
+  uint64_t take_durable_position() {
+    const std::string_view bytes = reader_.get_remaining();
+    const size_t results_size = bytes.size() - std::min(bytes.size(), sizeof(uint64_t));
+    reader_ = XdrReader{bytes.substr(0, results_size)};
+    return XdrReader{bytes.substr(results_size)}.read_value<uint64_t>();
+  }
   /// Skips `count` results that have no body.
   bool skip_results(size_t count) {
     while (count > 0 && take_result()) --count;

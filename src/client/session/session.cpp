@@ -288,6 +288,10 @@ void Session::handle_slot_reply(uint32_t slot_index, Status status, Reply& reply
     return start_setup();
   }
 
+  if ((sequence.status_flags & nfs::kSequenceHasDurablePosition) != 0) {
+    const uint64_t position = reply.take_durable_position();
+    if (is_epoch_current_) durable_position_ = std::max(durable_position_, position);
+  }
   if (has_feature(nfs::kFeatureChangeReports)) {
     // Before the reply is handled, so that no grant in it is used without the notice.
     if ((sequence.status_flags & nfs::kSequenceFilesChanged) != 0) ++change_notices_.count;

@@ -233,6 +233,8 @@ class Session {
   nfs::ClientId client_id_ = 0;
   std::string server_scope_;
   std::optional<nfs::ServerEpoch> server_epoch_;
+  uint64_t durable_position_ = 0;  // The highest one that the server has reported in that epoch.
+  bool is_epoch_current_ = false;  // The server of this client ID has returned `server_epoch_`.
   bool is_other_store_reported_ = false;
   bool is_server_rangefs_ = false;
   ChangeNotices change_notices_;

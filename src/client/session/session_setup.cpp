@@ -45,7 +45,7 @@ class Session::Negotiation : public Request {
       lists_disconnected_ = options.prove_death && !session_.was_ever_ready_;
       if (lists_disconnected_) builder.add_operations(nfs::ListDisconnectedArgs{});
     }
-    builder.add_operations(nfs::CheckEpochArgs{session_.server_epoch_});
+    builder.add_operations(nfs::CheckEpochArgs{session_.server_epoch_, session_.durable_position_});
     return true;
   }
   void handle_reply(Reply& reply) override {
@@ -68,6 +68,8 @@ class Session::Negotiation : public Request {
     if (nfs::CheckEpochResult result; reply.take_result(result)) {
       if (result.is_rolled_back) session_.listener_.handle_revocation();
       session_.server_epoch_ = result.current;
+      session_.durable_position_ = 0;
+      session_.is_epoch_current_ = true;
     }
     session_.start_recovery();
   }
@@ -285,6 +287,7 @@ void Session::handle_create_reply(Reply& reply) {
   // A timer of the previous recovery may have queued a RECLAIM_COMPLETE since its session ended.
   queue_.erase_requests(Priority::kRecovery);
   features_ = 0;
+  is_epoch_current_ = false;
   server_clock_ = {};
   listener_.forget_server_state();
   if (!is_server_rangefs_) return start_recovery();

@@ -9,6 +9,10 @@
 namespace rangefs {
 namespace {
 
+constexpr const char* kOutdatedKeyMessage =
+    "the group's etcd key is missing or outdated, so no failover is possible; stop all members, "
+    "delete the key if it exists, and start all members";
+
 /// Empty if the disk has no data.
 const std::string& get_data_store_id(const DiskState& disk) {
   return disk.is_empty() ? disk.damaged_store_id : disk.store_id;
@@ -16,6 +20,13 @@ const std::string& get_data_store_id(const DiskState& disk) {
 
 bool holds_other_store(const DiskState& disk, const GroupState& state) {
   return !get_data_store_id(disk).empty() && get_data_store_id(disk) != state.store_id;
+}
+
+std::string describe_expected_store(const std::string& name, const DiskState& disk) {
+  return fmt::format(
+      "member {} had the store {}, which its data directory lacks; mount its data disk, or delete "
+      "its store_id_file to use another store, and restart it",
+      name, disk.expected_store_id);
 }
 
 /// A rebuilt group counts versions from 1, while a member that kept running has the old state.
@@ -241,10 +252,7 @@ void GroupMember::check_etcd_state(const std::optional<GroupState>& known,
 }
 
 std::string GroupMember::describe_etcd_fault() const {
-  if (has_etcd_lost_state_) {
-    return "the group's etcd key is missing or outdated, so no failover is possible; stop all "
-           "members, delete the key if it exists, and start all members";
-  }
+  if (has_etcd_lost_state_) return kOutdatedKeyMessage;
   if (etcd_write_refusal_.empty()) return {};
   return fmt::format("etcd refuses writes, so no failover is possible ({})", etcd_write_refusal_);
 }
@@ -319,7 +327,7 @@ bool GroupMember::is_configured(const std::string& name) const {
 bool GroupMember::is_state_usable() const {
   if (!state_ || !is_state_confirmed_ || state_->epoch < disk_.tail.epoch) return false;
   if (disk_.is_standalone) return is_in_sync(options_.name, disk_);
-  return !holds_other_store(disk_, *state_);
+  return !holds_other_store(disk_, *state_) && disk_.accepts_store(state_->store_id);
 }
 
 Role GroupMember::get_role() const {
@@ -333,6 +341,7 @@ std::string GroupMember::describe_unavailability(TimePoint now) const {
     return has_etcd_lost_state_ ? describe_etcd_fault() : "etcd is unavailable";
   std::vector<std::string> unreachable;
   std::vector<std::string> with_store;
+  std::string absent_store_reason;
   for (const std::string& name : options_.members) {
     const Heartbeat* peer = find_reachable_peer(name, now);
     if (name != options_.name && peer == nullptr) {
@@ -344,6 +353,9 @@ std::string GroupMember::describe_unavailability(TimePoint now) const {
           "the store of member {} is damaged, and may be the last copy; stop that member, save its "
           "files with `rangefs export --salvage`, and start it with an empty data directory",
           name);
+    } else if (const DiskState& disk = peer != nullptr ? peer->disk : disk_;
+               !disk.expected_store_id.empty()) {
+      absent_store_reason = describe_expected_store(name, disk);
     }
   }
   if (!state_) {
@@ -351,6 +363,7 @@ std::string GroupMember::describe_unavailability(TimePoint now) const {
       return fmt::format("a new group needs all its members; unreachable: {}",
                          fmt::join(unreachable, ", "));
     }
+    if (!absent_store_reason.empty() && with_store.size() <= 1) return absent_store_reason;
     return fmt::format("a new group needs exactly one store; members with a store: [{}]",
                        fmt::join(with_store, ", "));
   }
@@ -363,6 +376,7 @@ std::string GroupMember::describe_unavailability(TimePoint now) const {
     return fmt::format("the data directory holds store {}, but the group has store {}",
                        get_data_store_id(disk_), state_->store_id);
   }
+  if (!disk_.accepts_store(state_->store_id)) return describe_expected_store(options_.name, disk_);
   if (state_->epoch < disk_.tail.epoch) {
     return fmt::format("etcd has epoch {}, but the log has epoch {}", state_->epoch,
                        disk_.tail.epoch);
@@ -373,6 +387,7 @@ std::string GroupMember::describe_unavailability(TimePoint now) const {
     return {};
   }
   if (std::string fault = describe_etcd_fault(); !fault.empty()) return fault;
+  if (has_peer_of_later_epoch(now)) return kOutdatedKeyMessage;
   for (const std::string& name : options_.members) {
     const Heartbeat* peer = find_reachable_peer(name, now);
     if (name == options_.name ? disk_.lacks_snapshot_space

@@ -239,6 +239,7 @@ class GroupMember {
   void yield_to_longer_log(TimePoint now);
   [[nodiscard]] std::optional<GroupState> plan_claim(TimePoint now) const;
   [[nodiscard]] bool is_log_confirmed(TimePoint now) const;
+  [[nodiscard]] bool has_peer_of_later_epoch(TimePoint now) const;
   [[nodiscard]] bool is_elected() const;
   [[nodiscard]] bool may_promote(TimePoint now) const;
 

@@ -20,13 +20,16 @@ Epoch select_first_epoch(const DiskState& disk, uint64_t random_value) {
 }  // namespace
 
 std::optional<GroupState> GroupMember::plan_bootstrap(TimePoint now) const {
-  if (!disk_.is_ready || disk_.store_id.empty()) return std::nullopt;
+  if (!disk_.is_ready || disk_.store_id.empty() || !disk_.accepts_store(disk_.store_id))
+    return std::nullopt;
+  uint32_t log_protocol_version = options_.protocol_version;
   // Any member might hold the only copy of the data, so all of them must report.
   for (const std::string& name : options_.members) {
     if (name == options_.name) continue;
     const Heartbeat* peer = find_reachable_peer(name, now);
     if (peer == nullptr || !peer->disk.is_ready || peer->disk.is_damaged) return std::nullopt;
     const DiskState& disk = peer->disk;
+    if (!disk.accepts_store(disk_.store_id)) return std::nullopt;
     if (disk.is_empty()) {
       if (disk_.is_empty() && name < options_.name) return std::nullopt;
       continue;
@@ -36,6 +39,10 @@ std::optional<GroupState> GroupMember::plan_bootstrap(TimePoint now) const {
         std::tie(disk.tail, options_.name) > std::tie(disk_.tail, name)) {
       return std::nullopt;
     }
+    // A version that holds the same log can apply all its rows.
+    if (disk.tail == disk_.tail) {
+      log_protocol_version = std::min(log_protocol_version, peer->protocol_version);
+    }
   }
   return GroupState{.version = 1,
                     .epoch = select_first_epoch(disk_, options_.process_id),
@@ -44,7 +51,7 @@ std::optional<GroupState> GroupMember::plan_bootstrap(TimePoint now) const {
                     .store_id = disk_.store_id,
                     .in_sync = {{options_.name, disk_.disk_id}},
                     .is_single_copy = disk_.is_standalone,
-                    .log_protocol_version = options_.protocol_version};
+                    .log_protocol_version = log_protocol_version};
 }
 
 bool GroupMember::is_rebuilt_without_all_copies() const {
@@ -115,10 +122,20 @@ std::optional<GroupState> GroupMember::plan_claim(TimePoint now) const {
   return state;
 }
 
+// Every epoch is claimed in etcd first. So `state_` is outdated, and with it the in-sync set.
+bool GroupMember::has_peer_of_later_epoch(TimePoint now) const {
+  return std::ranges::any_of(options_.members, [&](const std::string& name) {
+    const Heartbeat* peer = find_reachable_peer(name, now);
+    return peer != nullptr && !peer->disk.is_standalone &&
+           peer->disk.store_id == state_->store_id && peer->disk.tail.epoch > state_->epoch;
+  });
+}
+
 // A restarted process cannot tell whether its disk was restored from an older image. It compares
 // its log with a verified replica, or else with the whole in-sync set, as they were after the last
 // commit could have happened. A replica that is no longer configured counts as replaced.
 bool GroupMember::is_log_confirmed(TimePoint now) const {
+  if (has_peer_of_later_epoch(now)) return false;
   if (is_disk_verified_) return true;
   bool has_verified_witness = false;
   bool have_all_reported = true;
@@ -153,7 +170,7 @@ bool GroupMember::may_promote(TimePoint now) const {
     if (peer == nullptr || !peer->state || peer->state->epoch != state_->epoch) return false;
     const DiskState& disk = peer->disk;
     if (is_in_sync(name, disk)) return disk.tail <= disk_.tail;
-    return disk.is_ready && !disk.is_standalone &&
+    return disk.is_ready && !disk.is_standalone && disk.accepts_store(state_->store_id) &&
            (disk.is_empty() || disk.store_id == state_->store_id);
   });
 }

@@ -61,6 +61,8 @@ struct DiskState {
   /// The store does not open, and counts as empty. Its files may still be the last copy.
   bool is_damaged = false;
   std::string damaged_store_id;  ///< Empty if unknown. Not in heartbeats.
+  /// The store that this member's service had when it last ran. Empty if unknown.
+  std::string expected_store_id;
   /// A snapshot does not fit beside this store, which no third member can replace meanwhile.
   bool lacks_snapshot_space = false;
   /// What this process has passed to its log streams as primary; not in heartbeats. The position
@@ -72,6 +74,9 @@ struct DiskState {
   uint64_t small_reply_byte_count = 0;
 
   [[nodiscard]] bool is_empty() const { return tail.position == 0; }
+  [[nodiscard]] bool accepts_store(const std::string& id) const {
+    return expected_store_id.empty() || expected_store_id == id;
+  }
 };
 
 /// What one end of a TCP connection has sent so far.

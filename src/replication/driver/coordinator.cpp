@@ -53,20 +53,20 @@ void Coordinator::start(PeerNetwork& network) {
   });
 }
 
-void Coordinator::probe_etcd() {
+bool Coordinator::probe_etcd() {
   const std::lock_guard lock(etcd_probe_mutex_);
   std::optional<GroupState> known;
   update_member([&](GroupMember& member, TimePoint) { known = member.get_state(); });
   const auto reply = etcd_probe_client_.execute_request({});
-  if (!reply) return;
+  if (!reply) return false;
   const auto write = etcd_probe_client_.probe_write();
+  // The write waits for etcd's disk, so its timeout is no sign of a fault.
+  const bool is_answered = write || EtcdClient::is_persistent_error(write.error());
   update_member([&](GroupMember& member, TimePoint) {
     member.check_etcd_state(known, reply->state);
-    // The write waits for etcd's disk, so its timeout is no sign of a fault.
-    if (write || EtcdClient::is_persistent_error(write.error())) {
-      member.set_etcd_write_refusal(write ? "" : write.error());
-    }
+    if (is_answered) member.set_etcd_write_refusal(write ? "" : write.error());
   });
+  return is_answered;
 }
 
 void Coordinator::run_timer_thread(const std::stop_token& stop_token) {

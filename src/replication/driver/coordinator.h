@@ -60,9 +60,9 @@ class Coordinator {
   void receive_heartbeat(const Heartbeat& heartbeat);
   /// Member `name` has connected with a version below `kMinPeerProtocolVersion`.
   void record_unsupported_member(const std::string& name);
-  /// Tells the member whether etcd has its state and accepts writes. Blocks until etcd answers or
-  /// times out.
-  void probe_etcd();
+  /// Tells the member whether etcd has its state and accepts writes. Blocks until etcd answers, or
+  /// returns false.
+  bool probe_etcd();
   /// The commit path: runs no timers.
   void record_acknowledgement(Epoch epoch, const Replica& replica, LogPosition position);
   /// Samples the packet loss of `channel`, the log stream to or from `member`, while it exists.

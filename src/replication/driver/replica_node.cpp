@@ -39,8 +39,8 @@ tl::expected<std::unique_ptr<ReplicaNode>, std::string> ReplicaNode::start(
   options.store_options.on_failure = [on_failure = hooks.on_failure](const IoError& error) {
     on_failure(error.message);
   };
-  auto disk =
-      ReplicaDisk::open(options.data_directory, config->name, std::move(options.store_options));
+  auto disk = ReplicaDisk::open(options.data_directory, config->name,
+                                std::move(options.store_options), options.store_id_file);
   if (!disk) return tl::make_unexpected(disk.error().message);
   auto listener = listen_on(select_listen_address(*config, *member));
   if (!listener) return tl::make_unexpected("replication: " + listener.error().message);
@@ -299,7 +299,17 @@ tl::expected<void, std::string> ReplicaNode::hand_over(const std::string& succes
         fmt::format("{} is not the primary{}", name_,
                     role.primary.empty() ? "" : "; run this on " + role.primary));
   }
-  coordinator_->probe_etcd();  // A release of the epoch cannot be undone.
+  const Duration timeout = 3 * config_.timing.lease;
+  // A release of the epoch cannot be undone, and the successor's report on etcd is one poll old.
+  // A process that stops loses nothing by trying.
+  const TimePoint probe_deadline = BootClock::now() + timeout;
+  while (!coordinator_->probe_etcd() && !is_stopping_) {
+    if (BootClock::now() >= probe_deadline) {
+      return tl::make_unexpected(
+          fmt::format("{} cannot reach etcd, so no member may be able to take over", name_));
+    }
+    std::this_thread::sleep_for(config_.timing.get_heartbeat_interval());
+  }
   tl::expected<std::string, std::string> selected;
   coordinator_->update_member([&](GroupMember& member, TimePoint now) {
     selected = member.find_successor(successor, now);
@@ -310,7 +320,6 @@ tl::expected<void, std::string> ReplicaNode::hand_over(const std::string& succes
     successor_ = *selected;
   }
   current.second.request_stop();
-  const Duration timeout = 3 * config_.timing.lease;
   if (!coordinator_->wait_until({}, timeout, [&](const GroupMember& member) {
         return member.get_state()->epoch > role.epoch;
       })) {

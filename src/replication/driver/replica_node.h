@@ -17,7 +17,8 @@ struct ReplicaNodeOptions {
   std::filesystem::path group_config_path;
   std::string node_name;
   std::filesystem::path data_directory;
-  StoreOptions store_options;  ///< `role` and `on_failure` are replaced.
+  StoreOptions store_options;           ///< `role` and `on_failure` are replaced.
+  std::filesystem::path store_id_file;  ///< See StoreIdFile.
 };
 
 /// `start_service` and `stop_service` alternate, on the node's thread.

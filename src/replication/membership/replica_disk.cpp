@@ -33,9 +33,11 @@ uint64_t generate_random_id() {
   return std::uniform_int_distribution<uint64_t>(1, uint64_t{1} << 53)(device);
 }
 
-IoResult<std::unique_ptr<ReplicaDisk>> ReplicaDisk::open(const std::filesystem::path& directory,
-                                                         const std::string& group,
-                                                         StoreOptions options) {
+IoResult<std::unique_ptr<ReplicaDisk>> ReplicaDisk::open(
+    const std::filesystem::path& directory, const std::string& group, StoreOptions options,
+    const std::filesystem::path& store_id_file) {
+  auto id_file = StoreIdFile::read(store_id_file);
+  RANGEFS_RETURN_IF_ERROR(id_file);
   if (check_not_group_member(directory)) RANGEFS_RETURN_IF_ERROR(begin_membership_end(directory));
   auto disk = open_data_directory(directory);
   RANGEFS_RETURN_IF_ERROR(disk);
@@ -49,6 +51,8 @@ IoResult<std::unique_ptr<ReplicaDisk>> ReplicaDisk::open(const std::filesystem::
   RANGEFS_RETURN_IF_ERROR(record);
   std::unique_ptr<ReplicaDisk> replica(new ReplicaDisk);
   replica->record_ = std::move(*record);
+  replica->expected_store_id_ = id_file->get_store_id();
+  replica->store_id_file_ = *id_file;
   replica->directory_ = directory;
   replica->group_ = group;
   replica->options_ = std::move(options);
@@ -57,6 +61,10 @@ IoResult<std::unique_ptr<ReplicaDisk>> ReplicaDisk::open(const std::filesystem::
   replica->state_.disk_id = identity->disk_id;
   replica->has_joined_ = identity->has_joined;
   RANGEFS_RETURN_IF_ERROR(replica->reopen_store());
+  if (!id_file->get_store_id().empty() && replica->get_state().is_empty()) {
+    spdlog::warn("{}. This member only joins a group with the recorded store",
+                 id_file->describe_absence(fmt::format("{} has no data", directory.native())));
+  }
   if (identity->disk_id == 0) {
     RANGEFS_RETURN_IF_ERROR(replica->write_identity(generate_random_id(), false));
   }
@@ -66,6 +74,7 @@ IoResult<std::unique_ptr<ReplicaDisk>> ReplicaDisk::open(const std::filesystem::
 DiskState ReplicaDisk::get_state() const {
   const std::lock_guard lock(mutex_);
   DiskState state = state_;
+  state.expected_store_id = expected_store_id_;
   state.lacks_snapshot_space = lacks_snapshot_space_;
   if (store_) {
     state.durable_position = store_->get_local_durable_position();
@@ -128,10 +137,12 @@ IoResult<> ReplicaDisk::reopen_store() {
     state_.damaged_store_id = recorded_store_id;
   }
   lock.unlock();
-  return has_joined_ && !get_state().is_empty() ? record_store_id() : IoResult<>{};
+  if (get_state().is_empty()) return {};
+  return has_joined_ ? record_store_id() : store_id_file_.record_store(directory_, *store_);
 }
 
 IoResult<> ReplicaDisk::record_store_id() {
+  RANGEFS_RETURN_IF_ERROR(store_id_file_.record_store(directory_, *store_));
   return update_record([&](MemberRecord& record) { record.store_id = state_.store_id; });
 }
 

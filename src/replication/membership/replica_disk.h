@@ -9,6 +9,7 @@
 
 #include "replication/core/group_types.h"
 #include "replication/membership/member_record.h"
+#include "replication/membership/store_id_file.h"
 #include "replication/membership/store_slot.h"
 
 namespace rangefs {
@@ -20,10 +21,11 @@ uint64_t generate_random_id();
 /// `get_state`, `get_slot` and `record_settings` are thread-safe; one thread makes all other calls.
 class ReplicaDisk {
  public:
-  /// Locks the directory and opens or initializes its store.
-  static IoResult<std::unique_ptr<ReplicaDisk>> open(const std::filesystem::path& directory,
-                                                     const std::string& group,
-                                                     StoreOptions options);
+  /// Locks the directory and opens or initializes its store. Fails if that has data, and
+  /// `store_id_file` names another one.
+  static IoResult<std::unique_ptr<ReplicaDisk>> open(
+      const std::filesystem::path& directory, const std::string& group, StoreOptions options,
+      const std::filesystem::path& store_id_file = {});
 
   ~ReplicaDisk() { close_store(); }
 
@@ -75,6 +77,8 @@ class ReplicaDisk {
   DiskState state_;                  ///< Without the positions while `store_` is open.
   mutable std::mutex record_mutex_;  ///< Held during I/O, unlike `mutex_`.
   MemberRecord record_;
+  StoreIdFile store_id_file_;
+  std::string expected_store_id_;  ///< Of `store_id_file_` at the start.
   std::atomic<bool> lacks_snapshot_space_ = false;
   bool has_joined_ = false;
   bool is_promoted_ = false;

@@ -162,8 +162,9 @@ struct Client {
   std::string implementation;  ///< The start of the nfs_impl_id4 name, for administrators.
   /// This project's library, which also stops granting locks at its lease deadline.
   bool is_write_through = false;
-  bool is_linux = false;                    ///< The kernel's NFS client.
-  std::atomic<nfs::Features> features = 0;  ///< From EXTENSIONS. 0 if that was refused.
+  bool is_linux = false;                                ///< The kernel's NFS client.
+  std::atomic<nfs::Features> features = 0;              ///< From EXTENSIONS. 0 if that was refused.
+  std::atomic<bool> receives_durable_position = false;  ///< It has called CHECK_EPOCH.
 
   // Guarded by `ServerState::registry_mutex`.
   bool is_confirmed = false;

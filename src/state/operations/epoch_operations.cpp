@@ -9,10 +9,14 @@ Status execute_operation(Compound& compound, const nfs::CheckEpochArgs& args) {
   const auto [id, position] = store.record_epoch_id();
   // Otherwise a crash that loses the ID would look like a rollback.
   compound.require_durable(position);
-  compound.reply(nfs::CheckEpochResult{
-      .is_rolled_back = args.previous &&
-                        !store.has_epoch_id({args.previous->number, args.previous->random_value}),
-      .current = {id.epoch, id.random_value}});
+  nfs::CheckEpochResult result{.current = {id.epoch, id.random_value}};
+  if (args.previous) {
+    const EpochId previous_id{args.previous->number, args.previous->random_value};
+    result.is_rolled_back =
+        store.find_ancestry({previous_id, args.durable_position}) == Ancestry::kDiverged;
+  }
+  compound.reply(result);
+  compound.get_client().receives_durable_position = true;
   return Status::kOk;
 }
 

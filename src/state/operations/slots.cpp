@@ -51,11 +51,19 @@ void set_status_flags(Compound& compound, uint32_t status_flags) {
                           status_flags);
 }
 
+/// Returns the status flag that announces the position, or 0 if `client` receives none.
+uint32_t append_durable_position(Compound& compound, const Client& client) {
+  if (!client.receives_durable_position) return 0;
+  compound.reply(compound.get_server().store.get_durable_position());
+  return nfs::kSequenceHasDurablePosition;
+}
+
 /// Replaces the reply with `cached_results`, with current status flags, and ends the compound.
-void copy_cached_reply(Compound& compound, std::string_view cached_results, uint32_t status_flags) {
+void copy_cached_reply(Compound& compound, const Client& client, std::string_view cached_results,
+                       uint32_t status_flags) {
   compound.reply.truncate(compound.results_offset);
   compound.reply.append_bytes(cached_results);
-  set_status_flags(compound, status_flags);
+  set_status_flags(compound, status_flags | append_durable_position(compound, client));
   compound.operation_count = 0;
 }
 
@@ -108,7 +116,8 @@ Status execute_operation(Compound& compound, const nfs::SequenceArgs& args) {
     compound.is_replay = true;
     compound.add_statistic(&ServerStatistics::replays);
     if (!slot.cached_results.empty()) {
-      copy_cached_reply(compound, slot.cached_results, status_flags | get_change_flags(client));
+      copy_cached_reply(compound, client, slot.cached_results,
+                        status_flags | get_change_flags(client));
     }
     return Status::kOk;
   }
@@ -149,10 +158,6 @@ void release_slot(Compound& compound) {
   Client& client = *session.client;
   const std::string_view results = compound.reply.get_bytes().substr(compound.results_offset);
   const std::scoped_lock lock{client.mutex};
-  // Only now, because a parked lock is granted after the changes of the previous holder.
-  if (const uint32_t change_flags = get_change_flags(client); change_flags != 0) {
-    set_status_flags(compound, get_backchannel_flags(session) | change_flags);
-  }
   Slot& slot = session.slots[compound.call.slot_id];
   slot.is_executing = slot.is_cancelled = false;
   const int64_t previous_charge = get_reply_charge(slot);
@@ -162,6 +167,11 @@ void release_slot(Compound& compound) {
   if (!session.is_destroyed) {
     slot.cached_results = compound.cache_this || results.size() <= kAlwaysCachedSize ? results : "";
     charge_reply_cache(session, get_reply_charge(slot) - previous_charge);
+  }
+  // Only now, because a parked lock is granted after the changes of the previous holder.
+  if (const uint32_t flags = get_change_flags(client) | append_durable_position(compound, client);
+      flags != 0) {
+    set_status_flags(compound, get_backchannel_flags(session) | flags);
   }
   if (compound.park_deadline != kNever) {
     --session.parked_count;

@@ -49,7 +49,7 @@ class LogStoreImpl final : public LogStore {
   // record_calls.cpp
   bool convert_legacy_records() override;
   std::pair<EpochId, LogPosition> record_epoch_id() override;
-  [[nodiscard]] bool has_epoch_id(const EpochId& id) const override;
+  [[nodiscard]] Ancestry find_ancestry(const HistoryPoint& point) const override;
   [[nodiscard]] std::vector<EpochId> list_epoch_ids() const override;
   size_t erase_call_records_before(int64_t time_seconds, size_t max_count) override;
   [[nodiscard]] uint32_t get_lease_seconds() const override;

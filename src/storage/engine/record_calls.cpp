@@ -22,18 +22,20 @@ std::pair<EpochId, LogPosition> LogStoreImpl::record_epoch_id() {
   if (const auto entry = state_.epoch_ids.find(epoch); entry != state_.epoch_ids.end()) {
     return {entry->second, state_.epoch_id_position};
   }
-  if (state_.epoch_ids.size() >= EpochHistory::kMaxEpochCount) {
-    operations_.erase_row(make_epoch_key(state_.epoch_ids.begin()->first));
+  std::optional<uint64_t> previous_epoch;
+  size_t count = state_.epoch_ids.size();
+  for (const auto& [older_epoch, older_id] : state_.epoch_ids) {
+    if (count-- >= EpochId::kMaxCount) operations_.erase_row(make_epoch_key(older_epoch));
+    previous_epoch = older_epoch;
   }
-  const EpochId id = generate_epoch_id(epoch, options_.random_seed);
-  operations_.put_value(make_epoch_key(epoch), id.random_value);
+  const EpochId id =
+      generate_epoch_id(epoch, lock.get_epochs().find_end(previous_epoch), options_.random_seed);
+  operations_.put_value(make_epoch_key(epoch), id);
   return {id, commit_operations(lock)};
 }
 
-bool LogStoreImpl::has_epoch_id(const EpochId& id) const {
-  const Lock lock{*log_};
-  const auto entry = state_.epoch_ids.find(id.epoch);
-  return entry != state_.epoch_ids.end() && entry->second == id;
+Ancestry LogStoreImpl::find_ancestry(const HistoryPoint& point) const {
+  return rangefs::find_ancestry(point, list_epoch_ids(), get_last_position());
 }
 
 std::vector<EpochId> LogStoreImpl::list_epoch_ids() const {

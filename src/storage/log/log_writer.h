@@ -48,6 +48,7 @@ class LogWriter {
 
     [[nodiscard]] bool is_primary() const { return log_.accepts_mutations(); }
     [[nodiscard]] LogPosition get_next_position() const { return log_.last_cursor_.position + 1; }
+    [[nodiscard]] const EpochHistory& get_epochs() const { return log_.epochs_; }
     [[nodiscard]] bool is_out_of_space() const { return log_.statistics_.is_out_of_space; }
     /// Whether a write fits the write buffer and the log. Counts a refusal.
     [[nodiscard]] bool admit_write();

@@ -211,7 +211,12 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
       }
     }
     if (use_ == SnapshotUse::kRestore) {
+      const LogPosition backup_position = cursor.position;
       cursor.position += (kMinSkippedEpochs + random_source_() % kMinSkippedEpochs) << kEpochShift;
+      const EpochId id =
+          generate_epoch_id(get_epoch(cursor.position), backup_position, options_.random_seed);
+      state_->apply_operation(
+          {OperationKind::kPutRow, make_epoch_key(id.epoch), 0, encode_value(id)}, 0);
       put_row({1}, ClientRow{.state = ClientRow::State::kUnknownClients});
     }
     for (const auto& [file_id, range] : lost_ranges_) {

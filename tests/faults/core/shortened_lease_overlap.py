@@ -15,6 +15,7 @@ import harness
 
 NEW_LEASE_SECONDS = 5
 RECLAIM_COMPLETE = struct.pack(">II", 58, 0)
+DURABLE_POSITION_SIZE = 8
 
 
 def check_exclusion(environment, is_control):
@@ -27,7 +28,7 @@ def check_exclusion(environment, is_control):
     reply_times = []
 
     def observe_record(record, is_from_client):
-        if not is_from_client and record.endswith(RECLAIM_COMPLETE):
+        if not is_from_client and record[:-DURABLE_POSITION_SIZE].endswith(RECLAIM_COMPLETE):
             proxy.is_partitioned = not is_control
             reply_times.append(time.monotonic())
 
