@@ -1,5 +1,7 @@
 // A Linux client's changes never land after the lock that guarded them has passed on.
 
+#include <boost/endian/conversion.hpp>
+
 #include "state/protocol_fixture.h"
 #include "storage/schema/tables.h"
 
@@ -422,6 +424,70 @@ TEST_F(ResendTest, WindowClosesOnceTheQueueHasBeenEmpty) {
   EXPECT_EQ(write_ledger(), Status::kIo);
   kernel_->call_server();
   EXPECT_EQ(write_ledger(), Status::kOk);
+}
+
+/// The kernel client's LOCKU overtakes the writes of another process.
+class ArrivalOrderTest : public KernelClientGuardTest, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr uint32_t kLastSlotId = 15;
+
+  ArrivalOrderTest() { send_renewal(0, 0); }
+
+  /// Sends the request with the given `counter`, as a host of either byte order does.
+  template <typename... Args>
+  Status call_server(uint32_t counter, uint32_t highest_slot_id, const Args&... args) {
+    counter += 0x1234'56fe;
+    kernel_->set_next_xid(GetParam() ? boost::endian::endian_reverse(counter) : counter);
+    kernel_->highest_slot_id = highest_slot_id;
+    return wait_for_status(*kernel_, kernel_->send_request(args...));
+  }
+  void send_renewal(uint32_t counter, uint32_t highest_slot_id) {
+    ASSERT_EQ(call_server(counter, highest_slot_id), Status::kOk);
+  }
+  Status unlock_guard(uint32_t counter, uint32_t highest_slot_id) {
+    return call_server(counter, highest_slot_id, PutFhArgs{guard_.filehandle},
+                       LockUArgs{.stateid = lock_stateid_, .length = kRecordSize});
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(IsLittleEndian, ArrivalOrderTest, testing::Bool());
+
+TEST_P(ArrivalOrderTest, UnlockWaitsWhileRequestsMayWaitForASlot) {
+  EXPECT_EQ(unlock_guard(1, kLastSlotId), Status::kDelay);
+  EXPECT_EQ(unlock_guard(2, kLastSlotId - 1), Status::kOk);
+}
+
+TEST_P(ArrivalOrderTest, UnlockWaitsForEachEarlierXidButNoLaterOne) {
+  EXPECT_EQ(unlock_guard(3, 2), Status::kDelay);
+  send_renewal(1, 2);
+  EXPECT_EQ(unlock_guard(4, 2), Status::kDelay);
+  send_renewal(2, 2);
+  EXPECT_EQ(unlock_guard(9, kLastSlotId), Status::kOk);
+}
+
+TEST_P(ArrivalOrderTest, UnlockDoesNotWaitForAnXidThatWasNeverSent) {
+  EXPECT_EQ(unlock_guard(2, 1), Status::kDelay);
+  EXPECT_EQ(unlock_guard(3, 0), Status::kOk);
+}
+
+TEST_P(ArrivalOrderTest, GapExpiresOnAHostThatIsNeverIdle) {
+  EXPECT_EQ(unlock_guard(2, 1), Status::kDelay);
+  uint32_t counter = 3;
+  while (counter < 8200) send_renewal(counter++, 1);
+  EXPECT_EQ(unlock_guard(counter, 1), Status::kOk);
+}
+
+TEST_F(ResendTest, RetryOfTheFirstLockWaitsForTheWritesThatItOvertook) {
+  recover_state();
+  advance_time(1s);
+  overwrite_ledger();
+  kernel_->highest_slot_id = 15;
+  for (int attempt_count = 0; attempt_count < 3; ++attempt_count) {
+    EXPECT_EQ(kernel_->lock_record(guard_, 0), Status::kGrace);
+  }
+  EXPECT_EQ(write_ledger(), Status::kIo);
+  kernel_->highest_slot_id = 1;
+  EXPECT_EQ(kernel_->lock_record(guard_, 0), Status::kOk);
 }
 
 class KernelFenceTest : public KernelClientGuardTest {

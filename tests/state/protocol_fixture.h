@@ -55,6 +55,7 @@ class TestClient {
   void establish_session(uint32_t slot_count = 16);
   void replace_connection();
   void complete_reclaims();
+  void set_next_xid(uint32_t xid) { last_xid_ = xid - 1; }
 
   template <typename... Args>
   uint32_t send_without_sequence(const Args&... args) {
@@ -66,8 +67,8 @@ class TestClient {
   uint32_t send_request(const Args&... args) {
     const uint32_t slot_id = find_free_slot();
     slots_[slot_id].xid = last_xid_ + 1;
-    return send_without_sequence(SequenceArgs{session_id, ++slots_[slot_id].sequence_id, slot_id},
-                                 args...);
+    return send_without_sequence(
+        SequenceArgs{session_id, ++slots_[slot_id].sequence_id, slot_id, highest_slot_id}, args...);
   }
   /// Lets the store finish, then returns the reply. A missing reply fails the test.
   Reply get_reply(uint32_t xid);
@@ -114,6 +115,7 @@ class TestClient {
   std::vector<ReceivedCallback> take_callbacks();
 
   ClientId client_id = 0;
+  uint32_t highest_slot_id = 0;  ///< What `send_request` reports.
   SessionId session_id{};
   Verifier verifier{};
   uint32_t uid;

@@ -69,7 +69,8 @@ DESTROY_CLIENTID at the group that owns it ends it too. One at another group doe
 `RevokedClientChangesNothingUntilItRemounts` fail against 0.4.0. `cluster/kernel_client_changes_another_group` and
 `LostLockFencesTheClientInAnotherGroup` cover the groups.
 
-Later findings: [stored changes](../../bugs/state/restart-forgot-pending-kernel-changes.md).
+Later findings: a restart needs [stored changes](../../bugs/state/restart-forgot-pending-kernel-changes.md), and Linux's queues are
+[in order only within a process](../../bugs/state/kernel-unlock-overtook-queued-writes.md).
 
 ## What remains
 

@@ -1,5 +1,6 @@
 #include "state/linux_compat/kernel_client_guard.h"
 
+#include "state/linux_compat/arrival_order.h"
 #include "state/linux_compat/downgrade_records.h"
 #include "state/linux_compat/lock_users.h"
 #include "state/linux_compat/lost_requests.h"
@@ -20,6 +21,9 @@ bool has_overlapping_lock(const FileState& file, const Holder& holder, LockRange
 
 void KernelClientGuard::record_request(const nfs::SequenceArgs& sequence) {
   if (!is_kernel_client()) return;
+  const uint32_t last_slot_id = compound_.session->fore_channel.max_requests - 1;
+  compound_.is_slot_table_full = last_slot_id > 0 && sequence.highest_slot_id >= last_slot_id;
+  record_arrival(compound_.get_client().kernel.arrival_order, compound_.xid, sequence);
   advance_resend_window(compound_.get_server(), compound_.get_client(), sequence);
 }
 
@@ -124,9 +128,8 @@ Status KernelClientGuard::check_lock(const FileState& file, std::string_view own
   if (!is_kernel_client()) return Status::kOk;
   Client& client = compound_.get_client();
   const std::scoped_lock lock{client.mutex};
-  return admit_lock(compound_.get_server(), client, make_request_key(file.id, owner, range))
-             ? Status::kOk
-             : Status::kGrace;
+  return admit_lock(compound_, make_request_key(file.id, owner, range)) ? Status::kOk
+                                                                        : Status::kGrace;
 }
 
 Status KernelClientGuard::check_unlock(const nfs::Stateid& stateid, LockRange range) {
@@ -135,8 +138,14 @@ Status KernelClientGuard::check_unlock(const nfs::Stateid& stateid, LockRange ra
   Client& client = compound_.get_client();
   const uint64_t key =
       make_request_key(compound_.current.file_id, view_bytes(stateid.other), range);
-  if (const std::scoped_lock lock{client.mutex}; admit_unlock(server, client, key)) {
-    return Status::kOk;
+  {
+    const std::scoped_lock lock{client.mutex};
+    // An unlock has a start time from the attempt that found no request missing.
+    if (!client.kernel.unlock_start_times.contains(key) && !compound_.progress.was_parked &&
+        !have_earlier_requests_arrived(compound_, key)) {
+      return Status::kDelay;
+    }
+    if (admit_unlock(server, client, key)) return Status::kOk;
   }
   if (!try_park(compound_)) return Status::kDelay;
   server.timers.add_timer(server.get_lease_time() + kTickInterval,

@@ -11,6 +11,7 @@ namespace rangefs {
 /// | How the lock ends             | Rule                                     | See               |
 /// |-------------------------------|------------------------------------------|-------------------|
 /// | LOCKU                         | It waits for the earlier changes.        | pending_changes.h |
+/// | The same, for a queued change | It waits until that has arrived.         | arrival_order.h   |
 /// | A restart, and no reclaim     | New locks wait for the resent changes.   | lost_requests.h   |
 /// | The same, for a delayed retry | The pending changes are stored.          | stored_changes.h  |
 /// | The same, for an unseen write | It fails if another client came first.   | resend_window.h   |

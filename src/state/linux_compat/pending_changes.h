@@ -48,7 +48,7 @@ void supersede_pending_writes(ServerState& server, Client& client, WrittenBytes 
 [[nodiscard]] bool settle_changes(ServerState& server, Client& client, LeaseTime start_time);
 
 /// Returns whether the LOCKU with `key` may proceed. It waits only for the changes that began
-/// before its first attempt.
+/// before the first call for it.
 [[nodiscard]] bool admit_unlock(ServerState& server, Client& client, uint64_t key);
 
 }  // namespace rangefs

@@ -1,5 +1,6 @@
 #include "state/linux_compat/resend_window.h"
 
+#include "state/linux_compat/arrival_order.h"
 #include "state/linux_compat/pending_changes.h"
 
 namespace rangefs {
@@ -78,10 +79,11 @@ void advance_resend_window(ServerState& server, Client& client, const nfs::Seque
   }
 }
 
-bool admit_lock(ServerState& server, Client& client, uint64_t key) {
+bool admit_lock(const Compound& compound, uint64_t key) {
+  Client& client = compound.get_client();
   ResendWindow& window = client.kernel.resend_window;
   if (window.phase != Phase::kBeforeFirstLock) return true;
-  // The retry of a LOCK enters the queue behind every request from before the recovery.
+  // Until the retry of a LOCK, the requests that slept during the recovery enter the queue.
   if (window.drain_time == kNever && !window.postponed_lock_keys.contains(key)) {
     if (window.postponed_lock_keys.size() >= kMaxPostponedLockCount) {
       window.postponed_lock_keys.clear();
@@ -89,7 +91,8 @@ bool admit_lock(ServerState& server, Client& client, uint64_t key) {
     window.postponed_lock_keys.insert(key);
     return false;
   }
-  if (!settle_queued_changes(server, client)) return false;
+  if (window.drain_time == kNever && !have_earlier_requests_arrived(compound, key)) return false;
+  if (!settle_queued_changes(compound.get_server(), client)) return false;
   window.phase = Phase::kAfterFirstLock;
   return true;
 }

@@ -25,7 +25,7 @@ void advance_resend_window(ServerState& server, Client& client, const nfs::Seque
 /// Returns whether the new LOCK with `key` may proceed. Its holder's writes to any file look like
 /// resent ones, so it waits until those have arrived and ended. From then on, the window protects
 /// only bytes that other clients guard with an exclusive lock on those same bytes.
-[[nodiscard]] bool admit_lock(ServerState& server, Client& client, uint64_t key);
+[[nodiscard]] bool admit_lock(const Compound& compound, uint64_t key);
 
 /// Whether a write of `range` may be a resent one that would undo another client's work, unless
 /// `holder` has a lock on it. `open` is null for a delegation's stateid.

@@ -38,6 +38,7 @@ struct Compound : std::enable_shared_from_this<Compound> {
   std::string_view machine_name;
   TimePoint arrival_time;  ///< Of the first attempt, if this is the retry of a wait.
 
+  uint32_t xid = 0;
   size_t request_size = 0;
   uint32_t minor_version = 0;
   uint32_t operation_count = 0;
@@ -56,6 +57,7 @@ struct Compound : std::enable_shared_from_this<Compound> {
   std::shared_ptr<Session> session;
   nfs::ReferringCall call;
   bool cache_this = false;
+  bool is_slot_table_full = false;  ///< A kernel client reports the last of several slots as busy.
 
   std::optional<CallRecord> call_record;  ///< Set by TAG_CALL.
 

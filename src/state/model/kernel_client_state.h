@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <map>
 #include <set>
@@ -47,10 +48,21 @@ struct ResendWindow {
   std::set<uint64_t> postponed_lock_keys;
 };
 
+/// See state/linux_compat/arrival_order.h.
+struct ArrivalOrder {
+  uint64_t request_count = 0;
+  std::array<uint32_t, 2> highest_counters{};  ///< The highest xid, in each byte order.
+  /// By missing xid: the `request_count` of the first request that overtook it.
+  std::map<uint32_t, uint64_t> gaps;
+  /// By a hash of a postponed operation: the `request_count` up to which it waits for the gaps.
+  std::map<uint64_t, uint64_t> barriers;
+};
+
 /// What the KernelClientGuard knows of one client ID. Guarded by the client's mutex.
 struct KernelClientState {
   std::map<uint64_t, PendingChange> pending_changes;  ///< By a hash of the request.
   std::map<uint64_t, LeaseTime> unlock_start_times;   ///< Of postponed LOCKUs, by a hash of each.
+  ArrivalOrder arrival_order;
   ResendWindow resend_window;
   std::set<FileId> resend_file_ids;  ///< See state/recovery/resend_grace.h.
   std::atomic<bool> has_resend_grace =

@@ -277,6 +277,7 @@ void handle_call(EventContext& context, const std::shared_ptr<Connection>& conne
 
   compound->result_count_offset = reply.get_size() - 4;
   compound->arrival_time = context.now;
+  compound->xid = xid;
   compound->request_size = request_size;
   compound->minor_version = header.minor_version;
   compound->operation_count = header.operation_count;

@@ -1,0 +1,60 @@
+#include "state/linux_compat/arrival_order.h"
+
+#include <boost/endian/conversion.hpp>
+
+namespace rangefs {
+namespace {
+
+/// Linux has at most this many slots. A larger difference between two xids starts a new sequence.
+constexpr uint32_t kMaxXidDistance = 1024;
+/// Linux transmits for one process after another, so with its 64 slots a request is overtaken less
+/// often than this. An older gap is an xid that was never sent, or was sent without a session.
+constexpr uint64_t kMaxGapAge = 4096;
+constexpr size_t kMaxGapCount = 4096;
+/// Past this, the barriers are forgotten, and each next attempt sets a new one.
+constexpr size_t kMaxBarrierCount = 4096;
+
+/// Linux sends its counter in the byte order of its host.
+uint32_t convert_xid(uint32_t value, bool is_reversed) {
+  return is_reversed ? boost::endian::endian_reverse(value) : value;
+}
+
+void advance_counter(ArrivalOrder& order, uint32_t xid, bool is_reversed) {
+  const uint32_t counter = convert_xid(xid, is_reversed);
+  uint32_t& highest = order.highest_counters.at(is_reversed ? 1 : 0);
+  if (highest - counter <= kMaxXidDistance) return;
+  if (counter - highest <= kMaxXidDistance) {
+    while (++highest != counter && order.gaps.size() < kMaxGapCount) {
+      order.gaps.emplace(convert_xid(highest, is_reversed), order.request_count);
+    }
+  }
+  highest = counter;
+}
+
+}  // namespace
+
+void record_arrival(ArrivalOrder& order, uint32_t xid, const nfs::SequenceArgs& sequence) {
+  if (++order.request_count % kMaxGapAge == 0) {
+    std::erase_if(order.gaps,
+                  [&](const auto& gap) { return gap.second + kMaxGapAge <= order.request_count; });
+  }
+  if (order.gaps.erase(xid) > 0) return;
+  for (const bool is_reversed : {false, true}) advance_counter(order, xid, is_reversed);
+  // No other request had a slot, so none of the missing ones will arrive.
+  if (sequence.highest_slot_id == 0) order.gaps.clear();
+}
+
+bool have_earlier_requests_arrived(const Compound& compound, uint64_t key) {
+  ArrivalOrder& order = compound.get_client().kernel.arrival_order;
+  const auto entry = order.barriers.extract(key);
+  if (!entry && compound.is_slot_table_full) return false;
+  const uint64_t barrier = entry ? entry.mapped() : order.request_count;
+  if (std::ranges::none_of(order.gaps, [&](const auto& gap) { return gap.second <= barrier; })) {
+    return true;
+  }
+  if (order.barriers.size() >= kMaxBarrierCount) order.barriers.clear();
+  order.barriers.emplace(key, barrier);
+  return false;
+}
+
+}  // namespace rangefs
