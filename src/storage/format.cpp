@@ -90,9 +90,9 @@ IoResult<> visit_operations(std::string_view operations, OperationVisitor visito
   return {};
 }
 
-std::optional<Mutation> take_mutation(std::string_view& bytes) {
+std::optional<LoggedMutation> take_mutation(std::string_view& bytes) {
   XdrReader reader{bytes};
-  Mutation mutation;
+  LoggedMutation mutation;
   if (!reader(mutation.cursor.history_hash, mutation.cursor.position, mutation.operations)) {
     return std::nullopt;
   }
@@ -124,8 +124,8 @@ IoResult<> visit_mutations(std::string_view bytes,
   return {};
 }
 
-Mutation encode_mutation(const LogCursor& previous, LogPosition position,
-                         std::string_view operations, char* output) {
+LoggedMutation encode_mutation(const LogCursor& previous, LogPosition position,
+                               std::string_view operations, char* output) {
   auto* header = reinterpret_cast<unsigned char*>(output);
   boost::endian::store_big_u64(header + kHashSize, position);
   boost::endian::store_big_u32(header + kHashSize + sizeof(position), operations.size());

@@ -101,14 +101,14 @@ IoResult<> visit_operations(std::string_view operations, OperationVisitor visito
 
 /// One atomic change. `cursor.history_hash` is the checksum of the rest of its encoding, seeded
 /// with the previous mutation's.
-struct Mutation {
+struct LoggedMutation {
   LogCursor cursor;
   std::string_view operations;
   std::string_view encoding;
 };
 
 /// Consumes one mutation from `bytes` without verifying its checksum.
-[[nodiscard]] std::optional<Mutation> take_mutation(std::string_view& bytes);
+[[nodiscard]] std::optional<LoggedMutation> take_mutation(std::string_view& bytes);
 
 /// The last cursor of `bytes`, if it consists of intact mutations that follow `previous`.
 [[nodiscard]] std::optional<LogCursor> verify_mutations(std::string_view bytes, LogCursor previous);
@@ -161,7 +161,7 @@ class OperationWriter {
 inline constexpr size_t kMutationHeaderSize = 20;
 
 /// Writes `kMutationHeaderSize + operations.size()` bytes to `output`.
-Mutation encode_mutation(const LogCursor& previous, LogPosition position,
-                         std::string_view operations, char* output);
+LoggedMutation encode_mutation(const LogCursor& previous, LogPosition position,
+                               std::string_view operations, char* output);
 
 }  // namespace rangefs

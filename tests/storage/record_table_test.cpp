@@ -175,7 +175,7 @@ TEST_F(RecordTableTest, AnInterruptedConversionLosesNoRow) {
     for (size_t index = 0; index < mutation_count; ++index) {
       const LogBatch batch = unwrap(primary.store->read_batch(standby.store->get_last_cursor()));
       std::string_view bytes = batch.bytes;
-      unwrap(standby.store->append_batch(take_mutation(bytes).value_or(Mutation{}).encoding));
+      unwrap(standby.store->append_batch(take_mutation(bytes).value_or(LoggedMutation{}).encoding));
       standby.store->run_pending_tasks();
     }
     const bool is_complete = standby.store->get_last_cursor() == primary.store->get_last_cursor();

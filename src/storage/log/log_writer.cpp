@@ -207,7 +207,7 @@ std::optional<LogPosition> LogWriter::find_fork_position(LogPosition position) {
   return fork->second;
 }
 
-IoResult<> LogWriter::publish_mutation(const Mutation& mutation) {
+IoResult<> LogWriter::publish_mutation(const LoggedMutation& mutation) {
   advance_last_cursor(mutation.cursor);
   unwritten_frames_.back().last = last_cursor_;
   // Before the state changes: whoever sees the change must get a position that includes it.

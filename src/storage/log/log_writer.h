@@ -152,7 +152,7 @@ class LogWriter {
   char* extend_open_frame(Lock& lock, size_t size);
   void open_frame(size_t payload_size);
   void advance_last_cursor(const LogCursor& cursor);
-  IoResult<> publish_mutation(const Mutation& mutation);
+  IoResult<> publish_mutation(const LoggedMutation& mutation);
   LogPosition append_mutation(Lock& lock, LogPosition position, std::string_view operations);
   IoResult<> begin_epoch(Lock& lock, uint64_t epoch, uint64_t min_index);
   void advance_durable_position();

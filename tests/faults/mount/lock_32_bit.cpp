@@ -3,13 +3,13 @@
 // descriptor whose number it reads from standard input, as one byte. Each writes a byte to standard
 // error after its call: 'c' for the close, and the errno or 0 for the lock.
 
-static int invoke_system_call(int number, int first, int second = 0, const void* third = nullptr) {
+static int invoke_system_call(int number, int first, long second = 0, const void* third = nullptr) {
   asm volatile("int $0x80" : "+a"(number) : "b"(first), "c"(second), "d"(third) : "memory");
   return number;
 }
 
 static void transfer_byte(int number, int descriptor, char& byte) {
-  invoke_system_call(number, descriptor, reinterpret_cast<int>(&byte), reinterpret_cast<void*>(1));
+  invoke_system_call(number, descriptor, reinterpret_cast<long>(&byte), reinterpret_cast<void*>(1));
 }
 
 extern "C" void _start() {
