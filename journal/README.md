@@ -161,6 +161,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [Baseline](measurements/baseline.md)
 - [The checks of 0.4.0, and what its fixes cost (10.2, 10.4)](measurements/checks-of-release-0-4-0.md)
 - [The close at the real rate, on separate machines](measurements/close-across-machines.md)
+- [The close after the losses of 0.4.0 were closed](measurements/close-after-closing-the-losses.md)
 - [The close after the correctness fixes](measurements/close-after-correctness-fixes.md)
 - [Every run of the close in 0.3.0, and why targets were missed](measurements/close-in-0-3-0.md)
 - [The close of 0.3.0 against earlier versions](measurements/close-measurements.md)
@@ -180,6 +181,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [One host used all client IDs, or all memory for their reply caches](bugs/access/one-host-used-all-client-ids.md)
 - [A rule with paths cost links times depth for each request (9.3)](bugs/access/path-rules-cost-links-times-depth.md)
 - [A reconnection never ended after `setuid`](bugs/access/reconnection-after-setuid.md)
+- [A reconnection during a temporary `seteuid` changed the user for good (19.1)](bugs/access/reconnection-during-temporary-seteuid.md)
 - [A relative `unix:` path started at the working directory (9.15)](bugs/access/relative-unix-socket-path.md)
 - [Revoking an authority outside `tls_ca` had no effect (9.8)](bugs/access/revoked-unlisted-authority.md)
 - [Shared rules could fail to reach the group without an error (12.6, 9.7)](bugs/access/shared-rules-failed-silently.md)
@@ -188,6 +190,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 ## bugs/admin
 
 - [A crash lost the last audit events (9.10)](bugs/admin/audit-events-lost-in-a-crash.md)
+- [The audit log disagreed with the store after a crash (19.2)](bugs/admin/audit-log-disagrees-with-the-store.md)
 - [Refused reclaims filled the disk, and a full audit queue hid removals](bugs/admin/audit-log-floods.md)
 - [`mount --daemon` with a closed standard input never reconnected](bugs/admin/daemon-with-closed-input.md)
 - [`revoke --pid` missed the `flock` of an exited thread (4.22)](bugs/admin/flock-named-after-a-thread.md)
@@ -394,6 +397,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [An orphan of a lock holder passed the mount's fence](bugs/mount/orphan-passed-the-fence.md)
 - [`revoke --pid` could deadlock with an execve (9.16)](bugs/mount/process-revocation-blocked-execve.md)
 - [`revoke --pid` delayed every unlock of the mount](bugs/mount/process-revocation-delayed-all-unlocks.md)
+- [Linux 6.12 drops an entry whose revalidation fails (16.3 to 16.5)](bugs/mount/refused-revalidation-drops-entry.md)
 - [A restarted mount exposed the directory under it (16.1)](bugs/mount/remount-exposes-local-directory.md)
 - [A remount fenced a process that had no lock](bugs/mount/remount-fenced-a-process-without-a-lock.md)
 - [A removal emptied the descriptors of a moved directory (4.4)](bugs/mount/removal-of-a-moved-directory.md)
@@ -471,6 +475,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [On a kernel client, a lock guards only its own file (9.22)](bugs/state/kernel-lock-guards-only-its-file.md)
 - [A kernel client reclaimed a revoked lock (2.3)](bugs/state/kernel-reclaim-of-revoked-lock.md)
 - [A kernel client's pending rename outlives its lock (9.24)](bugs/state/kernel-rename-survives-revocation.md)
+- [A kernel client's unlock overtook a killed child's queued writes](bugs/state/kernel-unlock-overtook-queued-writes.md)
 - [A kernel client's old write landed after its lock had passed on (2.2)](bugs/state/kernel-write-after-lost-lock.md)
 - [Any new lock on a kernel client ended its resend window (2.2)](bugs/state/kernel-write-resent-after-another-lock.md)
 - [A killed program's direct write overwrote the next holder's data (9.23)](bugs/state/killed-kernel-write-was-retried.md)
@@ -487,6 +492,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A kernel client's lock stayed after a refused unlock (9.17)](bugs/state/refused-unlock-kept-a-kernel-lock.md)
 - [A repeated `fchmod` undid another client's later one (4.21)](bugs/state/repeated-chmod-after-a-crash.md)
 - [The resend window refused the writes of new opens (9.19)](bugs/state/resend-window-refused-new-opens.md)
+- [A restart forgot a kernel client's pending changes, and a parked OPEN was none](bugs/state/restart-forgot-pending-kernel-changes.md)
 - [A restart undid a revocation (2.1)](bugs/state/revocation-undone-by-restart.md)
 - [Two holders after a shorter lease and two restarts (2.4)](bugs/state/shortened-lease-overlap.md)
 - [Two ways to truncate had the wrong checks (2.12)](bugs/state/truncation-checks.md)
@@ -503,6 +509,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [Deleting the snapshots did not end a history's damage](bugs/storage/damaged-history-remedy-failed.md)
 - [One failed read leaked a deleted snapshot's space](bugs/storage/deleted-snapshot-kept-space.md)
 - [A file that was deleted during a read outage kept its space (5.20)](bugs/storage/deletion-in-read-outage-kept-space.md)
+- [Overwrites on a nearly full disk got ENOSPC for a few milliseconds](bugs/storage/discarded-tail-counted-as-used.md)
 - [A failed write of the log mark's copy was ignored (12.8)](bugs/storage/failed-mark-write-was-ignored.md)
 - [Index merges stopped a nearly full store](bugs/storage/index-merges-filled-the-disk.md)
 - [Damage to the last frames passed for a torn write](bugs/storage/log-damage-passed-for-torn-write.md)
