@@ -144,6 +144,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 
 ## design/testing
 
+- [The schedule of CI](design/testing/continuous-integration.md)
 - [Differential test against a local file system](design/testing/differential-test.md)
 - [What the history checker records](design/testing/history-checker.md)
 - [Keeping the load generator out of the figures](design/testing/load-generator.md)
