@@ -50,16 +50,25 @@ Result call_in_private_namespace(const MountAction& action) {
   return std::async(std::launch::async, run_thread).get();
 }
 
-tl::expected<UniqueFd, std::string> create_unattached_mount(const fs::path& mountpoint,
-                                                            const MountAction& create_mount) {
-  UniqueFd new_mount;
+struct UnattachedMount {
+  UniqueFd descriptor;
+  /// The directory under the dead mount is the root of another mount.
+  bool covers_mount = false;
+};
+
+tl::expected<UnattachedMount, std::string> create_unattached_mount(
+    const fs::path& mountpoint, const MountAction& create_mount) {
+  UnattachedMount new_mount;
   const Result result = call_in_private_namespace([&]() -> Result {
     while (has_dead_mount(mountpoint)) {
       if (umount2(mountpoint.c_str(), MNT_DETACH) != 0) return make_call_error("umount2");
     }
+    struct statx status {};
+    if (statx(AT_FDCWD, mountpoint.c_str(), 0, 0, &status) != 0) return make_call_error("statx");
+    new_mount.covers_mount = (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
     if (Result created = create_mount(); !created) return created;
-    new_mount = clone_mount(mountpoint);
-    return new_mount ? Result{} : make_call_error("open_tree");
+    new_mount.descriptor = clone_mount(mountpoint);
+    return new_mount.descriptor ? Result{} : make_call_error("open_tree");
   });
   return result.map([&] { return std::move(new_mount); });
 }
@@ -100,16 +109,24 @@ Result propagate_beneath(const UniqueFd& new_mount, const fs::path& mountpoint) 
   });
 }
 
-Result attach_beneath(const UniqueFd& new_mount, const fs::path& mountpoint) {
-  if (move_mount(new_mount.get(), "", AT_FDCWD, mountpoint.c_str(),
+Result attach_beneath(const UnattachedMount& new_mount, const fs::path& mountpoint) {
+  if (move_mount(new_mount.descriptor.get(), "", AT_FDCWD, mountpoint.c_str(),
                  MOVE_MOUNT_F_EMPTY_PATH | kMoveMountBeneath) == 0) {
     return {};
   }
-  return errno == EINVAL ? propagate_beneath(new_mount, mountpoint) : make_call_error("move_mount");
+  if (errno != EINVAL) return make_call_error("move_mount");
+  // A propagated mount would go beneath that one too, which would then be detached.
+  if (new_mount.covers_mount) {
+    return tl::make_unexpected(
+        "it covers another mount, and this kernel cannot attach between them; end the programs "
+        "that use it, and unmount it");
+  }
+  return propagate_beneath(new_mount.descriptor, mountpoint);
 }
 
-Result swap_mounts(const UniqueFd& new_mount, const fs::path& mountpoint) {
-  const auto device = read_device_number(fmt::format("/proc/self/fd/{}", new_mount.get()).c_str());
+Result swap_mounts(const UnattachedMount& new_mount, const fs::path& mountpoint) {
+  const auto device =
+      read_device_number(fmt::format("/proc/self/fd/{}", new_mount.descriptor.get()).c_str());
   if (!device) return make_call_error("statx");
   if (Result attached = attach_beneath(new_mount, mountpoint); !attached) return attached;
   // A process that was killed here has left a second dead mount.
@@ -127,7 +144,8 @@ Result swap_mounts(const UniqueFd& new_mount, const fs::path& mountpoint) {
 
 Result replace_mount(const fs::path& mountpoint, const MountAction& create_mount) {
   return create_unattached_mount(mountpoint, create_mount)
-      .and_then([&](const UniqueFd& new_mount) { return swap_mounts(new_mount, mountpoint); })
+      .and_then(
+          [&](const UnattachedMount& new_mount) { return swap_mounts(new_mount, mountpoint); })
       .map_error([&](const std::string& reason) {
         return fmt::format("cannot replace the dead mount at {}: {}{}", mountpoint.native(), reason,
                            geteuid() == 0

@@ -102,7 +102,7 @@ tl::expected<uid_t, std::string> create_mount(fuse_session* session, const Mount
                                               const std::filesystem::path& path) {
   auto owner_id = check_mountpoint(path);
   if (!owner_id) return owner_id;
-  if (fuse_session_mount(session, options.mountpoint.c_str()) != 0) {
+  if (fuse_session_mount(session, path.c_str()) != 0) {
     return tl::make_unexpected(fmt::format("cannot mount at {}", options.mountpoint));
   }
   if (const auto restricted = restrict_symlinks(options, path); !restricted) {

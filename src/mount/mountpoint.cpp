@@ -2,8 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <mntent.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 
 #include <algorithm>
 #include <cstring>
@@ -23,6 +25,11 @@ tl::unexpected<std::string> make_mountpoint_error(const fs::path& path, std::str
 }
 
 bool has_rangefs_mount(const fs::path& mountpoint) {
+  // The table also lists a copy that another mount hides.
+  if (struct statfs status{};
+      statfs(mountpoint.c_str(), &status) == 0 && status.f_type != FUSE_SUPER_MAGIC) {
+    return false;
+  }
   const std::unique_ptr<FILE, int (*)(FILE*)> table{setmntent("/proc/thread-self/mounts", "re"),
                                                     endmntent};
   while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {

@@ -29,3 +29,13 @@ showed the fault passed nevertheless, since a dead mount grants no lock. Hence a
 unprivileged user must unmount.
 
 **Tests.** `mount/remount-exposes-local-directory`, `mount/replacement-of-dead-mount-has-gap`
+
+## Mountpoints that are mounts (16.6, 16.7)
+
+A tester tried the replacement in eleven layouts.
+
+- With a bind mount at or above the mountpoint, a hidden copy of the dead mount counted as a running one, so no restart worked. The check now requires that the path leads to FUSE.
+- Before Linux 6.5, propagation put the new mount beneath the operator's mount too, which was then detached, and the host's path showed the local directory for good.
+  The replacement now refuses that layout, and the dead mount stays. Detaching first would restore the restart, and with it the window of 16.1.
+  Left to try: propagate through a clone of the covered mount.
+- libfuse calls `access` on its argument after mounting, so a path that ends in `.` waited for a mount that did not serve yet. It now gets the canonical path.
