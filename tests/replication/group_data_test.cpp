@@ -311,6 +311,8 @@ TEST_F(GroupDataTest, ABackupFromALaggingStandbyHasEveryAcknowledgedWrite) {
 }
 
 TEST_F(GroupDataTest, AStandbyBacksUpWhileWritersLapItsLog) {
+  // A standby that leaves the in-sync set refuses the backup.
+  group_.set_lag_tolerance(std::chrono::seconds{10});
   const size_t primary = group_.start_all();
   const size_t standby = (primary + 1) % 3;
   write_ledger("ledger", ledger_);

@@ -56,12 +56,18 @@ TestGroup::~TestGroup() {
   }
 }
 
+void TestGroup::set_lag_tolerance(std::chrono::milliseconds tolerance) {
+  timing_settings_ = fmt::format("lag_tolerance_milliseconds = {}\n", tolerance.count());
+  for (size_t index = 0; index < kMemberCount; ++index) write_config(index);
+}
+
 void TestGroup::write_config(size_t index, const std::vector<size_t>& member_indexes) {
   Member& member = members_[index];
   if (!member.etcd_proxy) member.etcd_proxy.emplace(etcd_.get_address());
   std::string config = fmt::format(
       "name = 'test'\nsecret_file = '{}.key'\netcd.endpoints = ['http://{}', 'http://{}']\n",
       get_name(index), silent_etcd_.get_address(), member.etcd_proxy->get_address());
+  config += timing_settings_;
   for (const size_t peer : member_indexes) {
     std::string address = members_[peer].replication_port.get_address();
     if (peer != index) {

@@ -46,6 +46,8 @@ class TestGroup {
 
   /// Lists only these members in the configuration file of member `index`.
   void write_config(size_t index, const std::vector<size_t>& member_indexes = {0, 1, 2});
+  /// For a test that is not about slow members. Call it before any member starts.
+  void set_lag_tolerance(std::chrono::milliseconds tolerance);
   void start_member(size_t index);
   /// Starts every stopped member, and calls `wait_until_in_sync`.
   size_t start_all();
@@ -116,6 +118,7 @@ class TestGroup {
   };
 
   TemporaryDirectory directory_;
+  std::string timing_settings_;
   TestEtcd etcd_;
   TcpProxy silent_etcd_{etcd_.get_address()};  ///< The first endpoint never answers.
   std::array<Member, kMemberCount> members_;
