@@ -1,5 +1,5 @@
 // Adds CLOCK_SHIFT_SECONDS to the CLOCK_REALTIME of a process.
-#define _GNU_SOURCE
+#define _GNU_SOURCE  // NOLINT(bugprone-reserved-identifier)
 #include <stdlib.h>
 #include <sys/syscall.h>
 #include <time.h>
