@@ -6,6 +6,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 
 ## design/access
 
+- [POSIX ACLs and extended attributes](design/access/acls.md)
 - [Client rules, local users and reload](design/access/client-rules.md)
 - [The cost of TLS in the close](design/access/tls-cost.md)
 
@@ -14,11 +15,13 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [Review of administration, backup and restore](design/admin/administration-review.md)
 - [Administration and monitoring](design/admin/administration.md)
 - [Packaging](design/admin/packaging.md)
+- [`admin top` samples on demand](design/admin/top.md)
 
 ## design/backup
 
 - [A backup that reports success restores](design/backup/backups-that-restore.md)
 - [Incremental backups, and restoring into a running server](design/backup/incremental-backup-and-restore.md)
+- [Retained snapshots](design/backup/snapshot-retention.md)
 - [Snapshots, backup and import](design/backup/snapshots-and-backup.md)
 
 ## design/client
@@ -45,12 +48,17 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 
 ## design/cluster
 
+- [A mount's lock in one group, and its files in the others](design/cluster/change-leases.md)
+- [A kernel client's unlock without etcd and unused groups](design/cluster/direct-drains.md)
 - [A clerk's first use of a volume](design/cluster/first-use-of-a-volume.md)
 - [Shared client rules must fail closed](design/cluster/shared-rules.md)
 - [Volumes](design/cluster/volumes.md)
 
 ## design/mount
 
+- [ACLs on the mount](design/mount/acls.md)
+- [Direct reads at a queue depth above 1](design/mount/asynchronous-direct-io.md)
+- [The CPU time of a desktop's mount](design/mount/cpu-time-of-a-desktop.md)
 - [Finding and ending a wait](design/mount/finding-a-hang.md)
 - [Bulk tools through the mount](design/mount/mount-bulk-tools.md)
 - [What the FUSE mount caches](design/mount/mount-caching.md)
@@ -62,15 +70,23 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [An independent review of the mount](design/mount/mount-review.md)
 - [Waking the mount's callers](design/mount/mount-wakeups.md)
 - [Names that another client changes meanwhile](design/mount/name-races.md)
+- [The cost of an open through the mount](design/mount/open-cost.md)
 - [Opening a file with its lookup](design/mount/open-with-lookup.md)
+- [The mount's semantics without FUSE](design/mount/posix-layer.md)
 - [One set of possible sizes, and a barrier after each refresh (3.10, 14.1)](design/mount/possible-sizes-and-the-barrier.md)
+- [The requests of `tar`, `rsync` and `git`](design/mount/requests-of-ordinary-programs.md)
 - [Mappings after a revocation](design/mount/revoked-mappings.md)
+- [A copy stays on the server](design/mount/server-side-copy.md)
 - [Shared mappings on request, and SQLite's WAL index in the mount's memory](design/mount/shared-mappings-on-request.md)
 - [One slow file and the rest of the mount](design/mount/slow-files.md)
+- [The syncs of ordinary programs](design/mount/syncs-of-ordinary-programs.md)
 - [A lost lock fences the whole mount](design/mount/whole-mount-fence.md)
 
 ## design/replication
 
+- [Why a group's commit took milliseconds on tmpfs](design/replication/commit-latency.md)
+- [Commit on a majority](design/replication/commit-on-a-majority.md)
+- [A killed primary does not cost a lease](design/replication/exit-notice.md)
 - [Stalls that were longer than a failover](design/replication/failover-stalls.md)
 - [Repairing a snapshot history](design/replication/history-repair.md)
 - [How clients learn a group's members](design/replication/member-discovery.md)
@@ -81,8 +97,10 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [Failover time, standby loss and the cost of replication](design/replication/replication-timing.md)
 - [After a restart of every member, an election needs the whole in-sync set](design/replication/restarted-members-wait-for-all.md)
 - [Upgrading a group while it serves](design/replication/rolling-upgrade.md)
+- [A lease of 400 ms](design/replication/short-primary-lease.md)
 - [From one server to a group](design/replication/single-server-to-group.md)
 - [One slow member](design/replication/slow-member.md)
+- [Clients resume on a connection that they already have](design/replication/standby-connections.md)
 
 ## design/server
 
@@ -94,6 +112,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [Bounding the work of one request](design/server/request-cost.md)
 - [The server's time for each message](design/server/server-message-cost.md)
 - [The server against a bare echo](design/server/server-roofline.md)
+- [The storm's CPU time and the loops' order of work](design/server/storm-cpu-time.md)
 - [The handoff's tail is CPU scheduling](design/server/storm-latency.md)
 - [Which scheduling heuristics still pay](design/server/transport-scheduling.md)
 
@@ -104,8 +123,11 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [The client's protocol state](design/state/client-state.md)
 - [Who gets a delegation](design/state/delegation-eligibility.md)
 - [Directory leases](design/state/directory-leases.md)
+- [Entry leases](design/state/entry-leases.md)
 - [One version of the private extensions](design/state/extension-version.md)
 - [The handoff in the callback's reply](design/state/handoff-in-the-reply.md)
+- [The server as witness for its own host's mount](design/state/host-witness.md)
+- [Draining a kernel client before its lock passes on](design/state/kernel-client-drain.md)
 - [One guard for the Linux kernel client](design/state/kernel-client-guard.md)
 - [What the Linux client does with a write delegation](design/state/kernel-client.md)
 - [The messages after a handoff](design/state/later-visits.md)
@@ -118,12 +140,15 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [The protocol core: threads, waiting and time](design/state/protocol-core.md)
 - [Range delegations](design/state/range-delegations.md)
 - [What authorizes a reclaim](design/state/reclaim-authorization.md)
+- [Reclaim bounds](design/state/reclaim-bounds.md)
+- [The time from a new primary to its clients' first lock](design/state/reclaim-latency.md)
 - [When to delegate a file again](design/state/redelegation.md)
 - [Opening a name that is being replaced](design/state/replaced-files.md)
 - [Per-file mutexes or sharded ownership](design/state/state-ownership.md)
 - [A log position names one state](design/state/unique-positions.md)
 - [One lease for the whole call](design/state/wait-bound.md)
 - [Taking the log's sync out of the handoff](design/state/wildcard-records.md)
+- [The desktop as witness of the visitor's entry](design/state/witnessed-opens.md)
 
 ## design/storage
 
@@ -135,9 +160,15 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [One log with group commit](design/storage/group-commit-log.md)
 - [A log that grows with the store](design/storage/log-growth.md)
 - [Nearly full disks, and file systems without non-blocking reads](design/storage/nearly-full-disks-and-zfs.md)
+- [A commit takes one sync](design/storage/one-sync-commit.md)
+- [Writers past the store's capacity](design/storage/ordered-write-admission.md)
 - [The store during the storm](design/storage/peaks-of-load.md)
+- [Exact usage, quotas, and space for overwrites](design/storage/quotas.md)
+- [Scattered updates of large files](design/storage/scattered-updates.md)
+- [`.snapshot`, schedules and the space of snapshots](design/storage/snapshot-directory.md)
 - [A year of snapshots](design/storage/snapshot-history.md)
 - [Review of the block store](design/storage/store-review.md)
+- [Stalls at 70,000 updates a second](design/storage/sustained-updates.md)
 - [Typed tables, and format version 5](design/storage/typed-tables.md)
 - [Who waits when the server is overloaded](design/storage/write-priority.md)
 - [Writes that outrun the data files](design/storage/write-throttling.md)
@@ -150,6 +181,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [Keeping the load generator out of the figures](design/testing/load-generator.md)
 - [Model checking](design/testing/model-checking.md)
 - [Layers in the server and client cores](design/testing/module-layout.md)
+- [The FUSE mount's cases on Linux 6.12](design/testing/mount-on-linux-6-12.md)
 - [Mutation check of the simulator](design/testing/mutation-check.md)
 - [A model test of the manual's procedures](design/testing/procedure-model.md)
 - [Independent check of the promises](design/testing/promise-check.md)
@@ -164,10 +196,15 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [The close at the real rate, on separate machines](measurements/close-across-machines.md)
 - [The close after the losses of 0.4.0 were closed](measurements/close-after-closing-the-losses.md)
 - [The close after the correctness fixes](measurements/close-after-correctness-fixes.md)
+- [The close against 0.3.0, with the faster handoff and commit](measurements/close-against-0-3-0.md)
 - [Every run of the close in 0.3.0, and why targets were missed](measurements/close-in-0-3-0.md)
 - [The close of 0.3.0 against earlier versions](measurements/close-measurements.md)
-- [The failover bounds are not shown at full load (7.14): not fixed](measurements/failover-bounds-at-full-load.md)
+- [Where a failover in the full storm spends its time](measurements/failover-at-full-size.md)
+- [The failover bounds at full load (7.14): shown only on one machine](measurements/failover-bounds-at-full-load.md)
 - [The three failures at full size](measurements/failures-at-full-size.md)
+- [What each step of the fast failover gained](measurements/fast-failover-figures.md)
+- [The figures of 0.5.0](measurements/figures-of-0-5-0.md)
+- [Ordinary programs on a mount, against 0.4.0](measurements/ordinary-programs.md)
 - [The close at ten times the size](measurements/ten-times-close.md)
 
 ## bugs/access
@@ -191,6 +228,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 ## bugs/admin
 
 - [A crash lost the last audit events (9.10)](bugs/admin/audit-events-lost-in-a-crash.md)
+- [A restart took audit lines for durable after their sync had failed (44.3)](bugs/admin/audit-lines-after-failed-sync.md)
 - [The audit log disagreed with the store after a crash (19.2)](bugs/admin/audit-log-disagrees-with-the-store.md)
 - [Refused reclaims filled the disk, and a full audit queue hid removals](bugs/admin/audit-log-floods.md)
 - [`mount --daemon` with a closed standard input never reconnected](bugs/admin/daemon-with-closed-input.md)
@@ -208,6 +246,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A backup after a restart lacked visible unstable writes](bugs/backup/backup-precedes-resends.md)
 - [Six slow backups blocked all administration](bugs/backup/backups-block-administration.md)
 - [A long chain exceeded the descriptor limit](bugs/backup/backups-exceed-descriptor-limit.md)
+- [`check` passed a store with a partly restored file (44.4)](bugs/backup/check-ignored-partly-restored-file.md)
 - [`check --skip-data` passed without a readable index (6.12)](bugs/backup/check-skipped-an-unreadable-index.md)
 - [A slow full backup replaced the base of a newer increment](bugs/backup/concurrent-backups.md)
 - [Backups and snapshots hid that a file was partly restored](bugs/backup/copies-of-partly-restored-files.md)
@@ -220,14 +259,17 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [Commands of 0.3.0 reported success for a partly restored file (6.38)](bugs/backup/earlier-commands-ignored-restore-marks.md)
 - [`export` could not write paths over PATH_MAX (6.36)](bugs/backup/export-of-long-paths.md)
 - [An export hid that a file was partly restored](bugs/backup/export-of-partly-restored-file.md)
+- [The export of a stale member exited with 0 (44.2)](bugs/backup/export-of-stale-member.md)
 - [`export` dropped a damaged file's intact blocks](bugs/backup/export-stops-at-damage.md)
 - [A failed restore of format 1 left a usable empty directory](bugs/backup/failed-version-1-restore.md)
 - [An import linked unrelated files](bugs/backup/import-links-reused-inode.md)
+- [An import missed the Windows ACLs that the source does not list (44.5)](bugs/backup/import-missed-unlisted-acl.md)
 - [`import --overwrite` replaced a locked file](bugs/backup/import-overwrites-locked-file.md)
 - [An import split a hard link silently](bugs/backup/import-splits-changed-link.md)
 - [An import gave access that the source denied (13.1, 13.2, 13.3)](bugs/backup/import-widened-access.md)
 - [Increments and replicas continued an unverified history (6.7)](bugs/backup/increment-on-absent-or-rolled-back-chain.md)
 - [An increment succeeded on a base that cannot restore](bugs/backup/increment-on-unusable-base.md)
+- [An increment overwrote its own base on a device (44.1)](bugs/backup/increment-overwrote-base-on-device.md)
 - [Readers saw an interrupted restore (6.8)](bugs/backup/interrupted-restore-was-readable.md)
 - [Messages entered backups](bugs/backup/log-lines-in-backups.md)
 - [The wall clock chose between the backups of two histories](bugs/backup/newest-backup-chosen-by-the-clock.md)
@@ -236,6 +278,9 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A killed backup left its partial file](bugs/backup/partial-backup-files.md)
 - [A locking reader saw a half-restored file](bugs/backup/partly-restored-files.md)
 - [A repeated import split a hard link](bugs/backup/repeated-import-splits-links.md)
+- [A restore refused files that fit in their quota (41.7)](bugs/backup/restore-charged-growth-of-other-trees.md)
+- [A full quota refused a restore that only overwrites (41.5)](bugs/backup/restore-counted-zeros-as-growth.md)
+- [A restore left earlier data under the current permissions (41.1)](bugs/backup/restore-exposed-data-after-refused-chown.md)
 - [A restore that filled the disk left many files partly restored (6.37)](bugs/backup/restore-filled-the-disk.md)
 - [A live restore overwrote a renamed file](bugs/backup/restore-follows-renames.md)
 - [A restore from a backup left no audit event](bugs/backup/restore-from-backup-was-not-audited.md)
@@ -244,6 +289,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A restore left two links as two files](bugs/backup/restore-leaves-links-split.md)
 - [A repeated restore left directories private to root](bugs/backup/restore-leaves-private-parents.md)
 - [A restore misjudged the space that it needs (6.39)](bugs/backup/restore-misjudged-its-space.md)
+- [A restore omitted a name in a tree with a quota (41.6)](bugs/backup/restore-omitted-a-link-in-a-quota-tree.md)
 - [A restore on a full disk destroyed files](bugs/backup/restore-on-full-disk.md)
 - [A restore created files that no client can reach](bugs/backup/restore-outside-volume.md)
 - [Lost blocks were restored as zeros](bugs/backup/restored-damage-as-zeros.md)
@@ -309,7 +355,9 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A volume's parent could be renamed on its own group](bugs/cluster/cluster-volume-parent-rename.md)
 - [Cluster commands reported success for a lost or unchanged volume (15.11, 15.12)](bugs/cluster/commands-hid-lost-or-unchanged-volumes.md)
 - [Other groups refused the server's own mount (7.4)](bugs/cluster/host-mount-refused-by-other-groups.md)
-- [One group's outage stalls the others (8.8, open)](bugs/cluster/one-outage-stalls-other-groups.md)
+- [A lost volume map hid the peer groups (43.1, fixed)](bugs/cluster/lost-map-hid-the-peer-groups.md)
+- [A new root primary lacks the host lists (43.4, open)](bugs/cluster/new-root-primary-lacks-the-host-lists.md)
+- [One group's outage stalls the others (8.8)](bugs/cluster/one-outage-stalls-other-groups.md)
 - [A parent's mode did not protect a volume (9.6)](bugs/cluster/parent-mode-did-not-protect-a-volume.md)
 - [A reload returned before another server had its rules](bugs/cluster/reload-preceded-the-copy-of-its-rules.md)
 - [A replaced primary edited the volume map (8.11, fixed)](bugs/cluster/replaced-primary-edited-the-volume-map.md)
@@ -317,6 +365,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 
 ## bugs/mount
 
+- [The mount aborted at a limit on threads](bugs/mount/abort-at-a-thread-limit.md)
 - [Most calls of 32-bit programs were not decoded (14.5)](bugs/mount/calls-of-32-bit-programs.md)
 - [Calls that succeeded on a fenced descriptor](bugs/mount/calls-on-fenced-descriptors.md)
 - [A list of changed files preceded their reopen](bugs/mount/change-list-preceded-a-reopen.md)
@@ -332,12 +381,14 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [`EDEADLK` although a child could unlock a shared description (4.8)](bugs/mount/deadlock-with-a-shared-description.md)
 - [`EDEADLK` although a child would release the lock](bugs/mount/deadlock-with-inherited-lock.md)
 - [A deferred truncating open passed the fence](bugs/mount/deferred-truncating-open-passed-the-fence.md)
+- [A listing ended early, with success, when its snapshot was deleted (41.4)](bugs/mount/deleted-snapshot-ended-a-listing.md)
 - [`flock` on a directory excludes only one mount (4.15)](bugs/mount/directory-flock.md)
 - [The manual's command to remove the server's mount hung (11.11)](bugs/mount/documented-unmount-hangs.md)
 - [A listing never ended while its program renamed the entries](bugs/mount/endless-listing.md)
 - [`ESTALE` for a path through a directory that another client had moved](bugs/mount/estale-after-a-directory-move.md)
 - [A rename gave `ESTALE` while another client moved its target (4.25)](bugs/mount/estale-from-a-rename-over-a-moved-directory.md)
 - [`ESTALE` from `chmod`, `truncate` and `utimensat`](bugs/mount/estale-from-calls-by-path.md)
+- [A failed asynchronous write truncated another client's data](bugs/mount/failed-asynchronous-write-truncated.md)
 - [A lock call that failed had changed its owner's locks (14.3, 4.9, 4.16)](bugs/mount/failed-lock-call-changed-locks.md)
 - [A lock stayed held after its revalidation had failed (4.9)](bugs/mount/failed-revalidation-kept-its-lock.md)
 - [A killed process could not exit during an outage (4.6)](bugs/mount/fatal-signals-during-an-outage.md)
@@ -367,7 +418,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A late reply restored an old size](bugs/mount/mount-late-reply-restores-size.md)
 - [A lock waited behind a growing backlog of size updates](bugs/mount/mount-lock-behind-a-backlog-of-updates.md)
 - [A grant during a truncation or fallocate left a stale size](bugs/mount/mount-lock-during-a-resize.md)
-- [A lock on a mount waits for another group's outage (8.12): not fixed](bugs/mount/mount-lock-waits-for-another-group.md)
+- [A lock on a mount waits for another group's outage (8.12)](bugs/mount/mount-lock-waits-for-another-group.md)
 - [`munmap` discarded refused stores without an error](bugs/mount/mount-munmap-discarded-refused-stores.md)
 - [Writes with unknown flags](bugs/mount/mount-noappend-with-unknown-flags.md)
 - [Pages outlived a partition or a restart](bugs/mount/mount-pages-while-cut-off.md)
@@ -411,9 +462,11 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [Squashed root passed a private directory through the mount's cache](bugs/mount/squashed-root-used-cached-names.md)
 - [An open with O_TRUNC truncated after its lock had passed on (16.2)](bugs/mount/truncating-open-pending-at-lock-loss.md)
 - [An `unlink` behind a new write blocked its directory](bugs/mount/unlink-behind-a-new-write.md)
+- [An unlock queued behind another process's page drop (43.2, fixed)](bugs/mount/unlock-queued-behind-a-page-drop.md)
 - [A detached mount unmounted its successor](bugs/mount/unmount-of-a-successor.md)
 - [A link and a volume's first lookup blocked their directory (4.10)](bugs/mount/waits-under-a-directory-lock.md)
 - [Writes were acknowledged after a writeback error](bugs/mount/writeback-error-was-delayed.md)
+- [`FALLOC_FL_ZERO_RANGE` zeroed the range and then failed with `EDQUOT` (41.20)](bugs/mount/zero-range-failed-after-zeroing.md)
 
 ## bugs/replication
 
@@ -425,6 +478,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A member that a snapshot had filled never caught up (5.24)](bugs/replication/full-member-never-caught-up.md)
 - [A standby with a full disk ignored SIGTERM and never rejoined (5.23)](bugs/replication/full-standby-spun.md)
 - [Standbys that filled before the primary stopped the group (5.22)](bugs/replication/full-standbys-stopped-group.md)
+- [A restarted standby was shown in sync before it could vote](bugs/replication/in-sync-before-it-could-vote.md)
 - [An in-sync copy lacked acknowledged writes](bugs/replication/in-sync-copy-lacked-writes.md)
 - [The last copy accepted a revoked client, and an old directory hid its membership](bugs/replication/last-copy-accepted-a-revoked-client.md)
 - [The last surviving copy granted a held lock (7.20, fixed)](bugs/replication/last-copy-granted-a-held-lock.md)
@@ -454,6 +508,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A switchover excludes the last member of 0.3.0 (7.22, open, attempt failed)](bugs/replication/switchover-excludes-the-earlier-primary.md)
 - [A switchover just after etcd had failed stopped the group](bugs/replication/switchover-just-after-etcd-failed.md)
 - [A switchover waited for a stalled block pool (7.18, fixed)](bugs/replication/switchover-waited-for-a-stalled-pool.md)
+- [The simulator expected a group to survive two lost disks](bugs/replication/two-images-with-earlier-disk-ids.md)
 - [An unreadable log blocked a catch-up (7.16, fixed)](bugs/replication/unreadable-log-blocked-catch-up.md)
 
 ## bugs/server
@@ -470,6 +525,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A kernel client's local lock left it unfenced (9.18)](bugs/state/delegated-kernel-lock-was-not-fenced.md)
 - [A client was revoked while its reclaim waited for the server's disk (2.9)](bugs/state/disk-stall-during-reclaim.md)
 - [An exclusive creation created its file twice (11.6)](bugs/state/exclusive-creation-runs-twice.md)
+- [A killed job's unlinked file kept a quota full for two weeks (41.3)](bugs/state/expired-client-kept-a-quota-full.md)
 - [A handoff lost a reader's locks after a revocation (11.13)](bugs/state/handoff-keeps-ranges-without-access.md)
 - [One host's opens and locks exhausted the server's memory (9.3)](bugs/state/host-state-exhausted-memory.md)
 - [A crash during a kernel client's downgrade lost a lock (2.8)](bugs/state/kernel-downgrade-lost-reply.md)
@@ -479,6 +535,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A kernel client's unlock overtook a killed child's queued writes](bugs/state/kernel-unlock-overtook-queued-writes.md)
 - [A kernel client's old write landed after its lock had passed on (2.2)](bugs/state/kernel-write-after-lost-lock.md)
 - [Any new lock on a kernel client ended its resend window (2.2)](bugs/state/kernel-write-resent-after-another-lock.md)
+- [A killed program's COPY landed after its unlock](bugs/state/killed-kernel-copy-passed-its-unlock.md)
 - [A killed program's direct write overwrote the next holder's data (9.23)](bugs/state/killed-kernel-write-was-retried.md)
 - [A killed `rm` got a silent holder revoked](bugs/state/killed-removal-revokes-holder.md)
 - [Leases ran out while the server read no renewals (2.6)](bugs/state/lease-expiry-on-busy-server.md)
@@ -489,9 +546,11 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [A parked write was applied after `admin revoke` had returned (11.5)](bugs/state/parked-write-after-revocation.md)
 - [Building every path exhausted the memory](bugs/state/paths-exhausted-memory.md)
 - [A read delegation was granted over an exclusive lock (2.11)](bugs/state/read-delegation-over-lock.md)
+- [A read returned a write that a failover then undid (29.1)](bugs/state/read-of-uncommitted-write.md)
 - [A refusal at a limit cost a client all its locks (2.7)](bugs/state/refused-downgrade-loses-locks.md)
 - [A kernel client's lock stayed after a refused unlock (9.17)](bugs/state/refused-unlock-kept-a-kernel-lock.md)
 - [A repeated `fchmod` undid another client's later one (4.21)](bugs/state/repeated-chmod-after-a-crash.md)
+- [Files that a rename had replaced filled a quota (41.2)](bugs/state/replaced-files-filled-a-quota.md)
 - [The resend window refused the writes of new opens (9.19)](bugs/state/resend-window-refused-new-opens.md)
 - [A restart forgot a kernel client's pending changes, and a parked OPEN was none](bugs/state/restart-forgot-pending-kernel-changes.md)
 - [A restart undid a revocation (2.1)](bugs/state/revocation-undone-by-restart.md)
@@ -535,11 +594,15 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 
 ## bugs/testing
 
+- [A store test read files that were in grace for its own client](bugs/testing/absent-creator-kept-files-in-grace.md)
 - [The manual contradicted itself in six places (10.5)](bugs/testing/contradictions-in-the-manual.md)
 - [A test removed a history before any checkpoint referred to it (10.6)](bugs/testing/history-repair-test-race.md)
+- [Tests took a standby that is in sync for a complete copy](bugs/testing/in-sync-was-taken-for-complete.md)
 - [A test of the load generator depended on the speed of its host (10.6)](bugs/testing/load-test-update-count.md)
 - [The needless election of a slow primary's successor (10.1, fixed)](bugs/testing/needless-election-in-the-group-model.md)
 - [The simulator reported an allowed order of two concurrent writes (11.7)](bugs/testing/oracle-read-across-restart.md)
 - [Review of the checks that were narrowed before 0.3.0 (10.1 to 10.3)](bugs/testing/review-of-narrowed-checks.md)
+- [A test reconnected to a session that had expired](bugs/testing/silent-host-lost-its-session.md)
 - [The SQLite crash test timed out on a busy disk](bugs/testing/sqlite-crash-test-timed-out.md)
+- [Tests that raced a timer of the product](bugs/testing/tests-that-raced-a-timer.md)
 - [The upgrade tests used the current program as the previous one (10.2)](bugs/testing/upgrade-tests-with-real-releases.md)

@@ -38,6 +38,22 @@ install_packages() {
     -o DPkg::Lock::Timeout=300 --no-install-recommends "${missing[@]}"
 }
 
+# unpack_kernel METAPACKAGE DIRECTORY: unless DIRECTORY exists, unpacks the Debian kernel that
+# METAPACKAGE depends on into it. Installs nothing.
+unpack_kernel() {
+  local package work_directory=$2-download
+  [[ ! -d $2 ]] || return 0
+  update_package_lists
+  rm -rf "$work_directory"
+  mkdir -p "$work_directory"
+  package=$(apt-cache depends "$1" | awk '/Depends:/ { print $2 }')
+  (cd "$work_directory" && apt-get download -qq "$package")
+  dpkg-deb --extract "$work_directory"/*.deb "$work_directory/root"
+  PATH=$PATH:/usr/sbin depmod --basedir "$work_directory/root" "${package#linux-image-}"
+  mv "$work_directory/root" "$2"
+  rm -r "$work_directory"
+}
+
 # Prints the number of parallel jobs: one per core, and at most one per 1.5 GiB of available
 # memory. CMAKE_BUILD_PARALLEL_LEVEL overrides it.
 get_job_count() {

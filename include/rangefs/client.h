@@ -105,6 +105,13 @@ class File {
   void set_size_async(uint64_t size, Callback<Attributes> callback) const;
   void allocate_async(Range range, Callback<void> callback) const;
   void deallocate_async(Range range, Callback<void> callback) const;
+  /// Copies the first bytes of `source_range` to `offset`, within the server, and passes their
+  /// count, which is at most 8 MiB. They are stable then. Fails with EXDEV unless `source` is
+  /// another file of this Client and replica group, with EINVAL if it ends within those bytes, and
+  /// with EOPNOTSUPP on another server than rangefs 0.5.0 or later. After a failure, any of them
+  /// may have been copied. `may_send` is as in NameOptions.
+  void copy_async(const File& source, Range source_range, uint64_t offset,
+                  std::function<bool()> may_send, Callback<uint64_t> callback) const;
   void find_data_async(uint64_t offset, Callback<uint64_t> callback) const;
   void find_hole_async(uint64_t offset, Callback<uint64_t> callback) const;
   void close_async(Callback<void> callback) const;
@@ -123,6 +130,10 @@ class File {
   /// at the latest with the group's next grant of a lock or a delegation. No value if the server
   /// reports no changes.
   [[nodiscard]] std::optional<uint64_t> get_change_notice_count() const;
+  /// If this is the same as before a `Client::list_changed_files_async` for this file's replica
+  /// group, that list has every change from before the latest grant of any group. No value past the
+  /// lease deadline, or if the group has no change leases.
+  [[nodiscard]] std::optional<uint64_t> get_change_lease_serial() const;
   /// Whether any owner in this Client has a lock on the file. Not callable from a callback.
   [[nodiscard]] bool has_locks() const;
   /// True once a revocation has cost the client a lock, a write or its access to this file, or
@@ -193,6 +204,16 @@ class Client {
   [[nodiscard]] Result<Attributes> set_attributes(const Handle& handle,
                                                   const AttributeChanges& changes,
                                                   const Caller& caller = {});
+  /// Only the namespace "user." exists; another gives EOPNOTSUPP. A missing name gives ENODATA.
+  [[nodiscard]] Result<std::string> get_extended_attribute(const Handle& handle,
+                                                           std::string_view name,
+                                                           const Caller& caller = {});
+  [[nodiscard]] Result<std::vector<std::string>> list_extended_attributes(
+      const Handle& handle, const Caller& caller = {});
+  /// Fails with ENOSPC if the file's attributes would exceed 64 KiB.
+  [[nodiscard]] Result<void> change_extended_attribute(const Handle& handle,
+                                                       const ExtendedAttributeChange& change,
+                                                       const Caller& caller = {});
   /// `mask` combines R_OK, W_OK and X_OK. Fails with EACCES unless all are permitted.
   [[nodiscard]] Result<void> check_access(const Handle& handle, int mask,
                                           const Caller& caller = {});
@@ -216,7 +237,7 @@ class Client {
                                     const Caller& caller = {});
   [[nodiscard]] Result<FileSystemUsage> get_usage(const Handle& handle, const Caller& caller = {});
 
-  /// `create_node`, `remove` and `rename` by path. Each is one call with its lookups: it fails with
+  /// Changes by path. Each is one call with its lookups: it fails with
   /// kLockLost if the client loses a lock during those, even if the lost File is closed meanwhile.
   [[nodiscard]] Result<Node> create_path(std::string_view path,
                                          const NodeSpecification& specification,
@@ -224,6 +245,12 @@ class Client {
   [[nodiscard]] Result<void> remove_path(std::string_view path, const Caller& caller = {});
   [[nodiscard]] Result<void> rename_path(std::string_view source_path, std::string_view target_path,
                                          const Caller& caller = {});
+  [[nodiscard]] Result<Attributes> set_path_attributes(std::string_view path,
+                                                       const AttributeChanges& changes,
+                                                       const Caller& caller = {});
+  [[nodiscard]] Result<void> change_path_extended_attribute(std::string_view path,
+                                                            const ExtendedAttributeChange& change,
+                                                            const Caller& caller = {});
 
   /// Asynchronous forms.
   void lookup_async(const Handle& directory, std::string_view name, const Caller& caller,
@@ -232,6 +259,12 @@ class Client {
                             Callback<Attributes> callback);
   void set_attributes_async(const Handle& handle, const AttributeChanges& changes,
                             const Caller& caller, Callback<Attributes> callback);
+  void get_extended_attribute_async(const Handle& handle, std::string_view name,
+                                    const Caller& caller, Callback<std::string> callback);
+  void list_extended_attributes_async(const Handle& handle, const Caller& caller,
+                                      Callback<std::vector<std::string>> callback);
+  void change_extended_attribute_async(const Handle& handle, const ExtendedAttributeChange& change,
+                                       const Caller& caller, Callback<void> callback);
   void check_access_async(const Handle& handle, int mask, const Caller& caller,
                           Callback<void> callback);
   void read_directory_async(const Handle& directory, uint64_t cookie, uint32_t max_bytes,
@@ -254,6 +287,10 @@ class Client {
   /// relative to `directory`.
   void lookup_and_lease_async(const Handle& directory, std::string_view path, RecallCursor cursor,
                               const Caller& caller, Callback<LeasedNode> callback);
+  /// For a cache of names. Looks up 1 to 512 `names`, and leases those that are not directories and
+  /// that no client has open for writing. Fails with EOPNOTSUPP if the server grants no such lease.
+  void lease_entries_async(const Handle& directory, std::vector<std::string> names,
+                           const Caller& caller, Callback<LeasedEntries> callback);
   /// Whether `name` leads to another replica group. Does not wait for that group.
   void test_referral_async(const Handle& directory, std::string_view name, const Caller& caller,
                            Callback<bool> callback);

@@ -137,8 +137,40 @@ rangefs_status rangefs_rename(rangefs_client* client, const char* source_path,
                               const char* target_path);
 /* Sets `*names` to a NULL-terminated array of the entries, without "." and "..". */
 rangefs_status rangefs_list_directory(rangefs_client* client, const char* path, char*** names);
-/* Frees the result of rangefs_list_directory. Accepts NULL. */
+/* Frees the result of rangefs_list_directory or rangefs_list_extended_attributes. Accepts NULL. */
 void rangefs_free_names(char** names);
+
+/* ACLs and extended attributes
+ *
+ * An ACL is text such as "user::rw-,user:1017:r--,group::---,mask::r--,other::---", and empty text
+ * is no ACL. The name of an attribute starts with "user."; a missing one gives ENODATA. A result
+ * that does not fit `size` gives ERANGE, and RANGEFS_MAX_ATTRIBUTE_SIZE always suffices. */
+
+typedef enum rangefs_acl_type { RANGEFS_ACCESS_ACL = 1, RANGEFS_DEFAULT_ACL = 2 } rangefs_acl_type;
+
+enum {
+  RANGEFS_MAX_ATTRIBUTE_SIZE = 65536,
+  RANGEFS_ATTRIBUTE_CREATE = 1, /* Fail with EEXIST if the attribute exists. */
+  RANGEFS_ATTRIBUTE_REPLACE = 2 /* Fail with ENODATA if it does not. */
+};
+
+rangefs_status rangefs_get_acl(rangefs_client* client, const char* path, rangefs_acl_type type,
+                               char* text, size_t size);
+/* Adds a missing mask. An access ACL also sets the permission bits of the mode. */
+rangefs_status rangefs_set_acl(rangefs_client* client, const char* path, rangefs_acl_type type,
+                               const char* text);
+/* Sets `*value_size` also with ERANGE. */
+rangefs_status rangefs_get_extended_attribute(rangefs_client* client, const char* path,
+                                              const char* name, void* buffer, size_t size,
+                                              size_t* value_size);
+rangefs_status rangefs_set_extended_attribute(rangefs_client* client, const char* path,
+                                              const char* name, const void* value, size_t size,
+                                              uint32_t flags);
+rangefs_status rangefs_remove_extended_attribute(rangefs_client* client, const char* path,
+                                                 const char* name);
+/* Sets `*names` to a NULL-terminated array. */
+rangefs_status rangefs_list_extended_attributes(rangefs_client* client, const char* path,
+                                                char*** names);
 
 /* Files */
 

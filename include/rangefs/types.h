@@ -5,6 +5,7 @@
 #include <ctime>
 #include <functional>
 #include <limits>
+#include <memory>
 #include <optional>
 #include <span>
 #include <stop_token>
@@ -120,6 +121,10 @@ struct Attributes {
   timespec access_time{};
   timespec modify_time{};
   timespec change_time{};
+  /// Such as "user::rw-,user:1017:r--,group::---,mask::r--,other::---". Empty if there is none.
+  std::string access_acl;
+  std::string default_acl;  ///< Of a directory: the ACL that its new entries inherit.
+  bool lacks_extended_attributes = false;  ///< Only LeasedEntries report it.
 };
 
 /// Empty members stay unchanged. A time with `tv_nsec == UTIME_NOW` is the server's time.
@@ -130,6 +135,18 @@ struct AttributeChanges {
   std::optional<uint32_t> gid;
   std::optional<timespec> access_time;
   std::optional<timespec> modify_time;
+  /// As in Attributes; a missing mask is added. Empty text removes the ACL. Any other access ACL
+  /// sets the permission bits of the mode. Malformed text gives EINVAL, and over 500 entries E2BIG.
+  std::optional<std::string> access_acl;
+  std::optional<std::string> default_acl;
+  std::function<bool()> may_send;  ///< As in NameOptions.
+};
+
+struct ExtendedAttributeChange {
+  std::string name;                  ///< It starts with "user.".
+  std::optional<std::string> value;  ///< No value removes the attribute, or fails with ENODATA.
+  /// If set, the call fails with ENODATA or EEXIST unless the attribute's existence agrees.
+  std::optional<bool> must_exist;
   std::function<bool()> may_send;  ///< As in NameOptions.
 };
 
@@ -147,6 +164,7 @@ struct NodeSpecification {
   uint32_t device_major = 0;
   uint32_t device_minor = 0;
   std::function<bool()> may_send;  ///< As in NameOptions.
+  uint32_t umask = 0;              ///< As in OpenOptions.
 };
 
 /// For a removal, a rename or a new link. The server checks each condition atomically with the
@@ -166,6 +184,9 @@ struct NameOptions {
   /// For a mount. Runs under the library's mutex before each attempt. If it returns false, the call
   /// ends with kCancelled.
   std::function<bool()> may_send;
+  /// For a mount. After a success it can hold the attributes that the directory had just after the
+  /// change: the new name's directory, if there is one.
+  std::shared_ptr<std::optional<Attributes>> directory_attributes;
 };
 
 struct DirectoryEntry {
@@ -213,6 +234,13 @@ struct DirectoryLease {
 struct LeasedNode {
   Node node;
   std::optional<DirectoryLease> lease;  ///< Only for a directory, from a rangefs server.
+};
+
+/// No client changes these files or their names for `duration` from the start of the call, unless
+/// `ClientOptions::on_directory_recall` has got their directory. A recall can overtake this result.
+struct LeasedEntries {
+  std::chrono::nanoseconds duration{};
+  std::vector<std::optional<Node>> nodes;  ///< For each requested name. Absent unless it is leased.
 };
 
 struct FileSystemUsage {
@@ -263,6 +291,8 @@ struct OpenOptions {
   /// With kOpenExisting: the file that the name probably leads to. If the client has it open, this
   /// saves a request.
   Handle expected_file;
+  /// Cleared from `mode`, unless the file inherits a default ACL, which then limits `mode` instead.
+  uint32_t umask = 0;
 };
 
 enum class Stability : uint8_t {
@@ -355,6 +385,9 @@ struct ClientOptions {
   /// In a cluster, connects to every replica group at once, so that the first use of a volume costs
   /// no more than a later one. Otherwise that happens at the first open in a second group.
   bool connects_to_all_groups = false;
+  /// False is for a caller that checks permissions by the mode alone. It then gets no ACLs, and for
+  /// a file with one, a mode that allows no more. The server enforces ACLs either way.
+  bool reports_acls = true;
 };
 
 /// Counters since `Client::connect`, summed over replica groups.

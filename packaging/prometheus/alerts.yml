@@ -69,6 +69,15 @@ groups:
         annotations:
           summary: "Less than 10% of the disk of {{ $labels.instance }} is available."
 
+      - alert: RangefsQuotaNearlyFull
+        expr: >
+          rangefs_quota_used_bytes / rangefs_quota_limit_bytes >= 0.9
+          or rangefs_quota_used_files / rangefs_quota_limit_files >= 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The quota of {{ $labels.kind }} {{ $labels.id }} on {{ $labels.instance }} is at least 90% used."
+
       - alert: RangefsConnectionsRefused
         expr: increase(rangefs_connections_refused_total[10m]) > 0
         labels: {severity: warning}

@@ -213,15 +213,63 @@ class Client:
         return Attributes(**_get_members(attributes))
 
     def list_directory(self, path: PathLike = "/") -> list[str]:
+        return self._list_names(library.rangefs_list_directory, path)
+
+    def _list_names(self, list_call: Callable[..., int], path: PathLike) -> list[str]:
         names = ctypes.POINTER(ctypes.c_char_p)()
         try:
-            check_status(
-                library.rangefs_list_directory(self._get_handle(), encode_text(path), names)
-            )
+            check_status(list_call(self._get_handle(), encode_text(path), names))
             entries = (names[index] for index in itertools.count())
             return [os.fsdecode(name) for name in itertools.takewhile(bool, entries)]
         finally:
             library.rangefs_free_names(names)
+
+    def get_acl(self, path: PathLike, *, default: bool = False) -> str:
+        """Such as "user::rw-,user:1017:r--,group::---,mask::r--,other::---", or "" for none."""
+        text = ctypes.create_string_buffer(_native.MAX_ATTRIBUTE_SIZE)
+        acl_type = _native.DEFAULT_ACL if default else _native.ACCESS_ACL
+        handle = self._get_handle()
+        check_status(library.rangefs_get_acl(handle, encode_text(path), acl_type, text, len(text)))
+        return text.value.decode()
+
+    def set_acl(self, path: PathLike, acl: str, *, default: bool = False) -> None:
+        """Adds a missing mask. "" removes the ACL."""
+        acl_type = _native.DEFAULT_ACL if default else _native.ACCESS_ACL
+        handle = self._get_handle()
+        check_status(library.rangefs_set_acl(handle, encode_text(path), acl_type, encode_text(acl)))
+
+    def get_extended_attribute(self, path: PathLike, name: str) -> bytes:
+        buffer = ctypes.create_string_buffer(_native.MAX_ATTRIBUTE_SIZE)
+        size = ctypes.c_size_t()
+        check_status(
+            library.rangefs_get_extended_attribute(
+                self._get_handle(), encode_text(path), encode_text(name), buffer, len(buffer), size
+            )
+        )
+        return bytes(memoryview(buffer)[: size.value])
+
+    def set_extended_attribute(
+        self, path: PathLike, name: str, value: bytes, *, must_exist: bool | None = None
+    ) -> None:
+        """`name` starts with "user.". `must_exist` makes the call conditional."""
+        flags = {None: 0, False: _native.ATTRIBUTE_CREATE, True: _native.ATTRIBUTE_REPLACE}
+        data = bytes(memoryview(value))
+        check_status(
+            library.rangefs_set_extended_attribute(
+                self._get_handle(),
+                *(encode_text(path), encode_text(name), data, len(data), flags[must_exist]),
+            )
+        )
+
+    def remove_extended_attribute(self, path: PathLike, name: str) -> None:
+        check_status(
+            library.rangefs_remove_extended_attribute(
+                self._get_handle(), encode_text(path), encode_text(name)
+            )
+        )
+
+    def list_extended_attributes(self, path: PathLike) -> list[str]:
+        return self._list_names(library.rangefs_list_extended_attributes, path)
 
     def make_directory(self, path: PathLike, permissions: int | None = None) -> None:
         """`permissions` are used as they are; the default is 0o777 without the umask's bits."""

@@ -13,6 +13,9 @@ OK = 0
 TIMED_OUT = 3
 PENDING = 10
 WAIT_FOREVER = -1
+ACCESS_ACL, DEFAULT_ACL = 1, 2
+ATTRIBUTE_CREATE, ATTRIBUTE_REPLACE = 1, 2
+MAX_ATTRIBUTE_SIZE = 65536
 TO_END = 2**64 - 1
 DEFAULT_MODE = 2**32 - 1
 SHARED = 1
@@ -127,6 +130,12 @@ def _load_library() -> ctypes.CDLL:
         "remove": (c_int, [handle, c_char_p]),
         "rename": (c_int, [handle, c_char_p, c_char_p]),
         "list_directory": (c_int, [handle, c_char_p, POINTER(POINTER(c_char_p))]),
+        "get_acl": (c_int, [handle, c_char_p, c_int, c_char_p, c_size_t]),
+        "set_acl": (c_int, [handle, c_char_p, c_int, c_char_p]),
+        "get_extended_attribute": (c_int, [handle, c_char_p, c_char_p, *buffer]),
+        "set_extended_attribute": (c_int, [handle, c_char_p, c_char_p, *data]),
+        "remove_extended_attribute": (c_int, [handle, c_char_p, c_char_p]),
+        "list_extended_attributes": (c_int, [handle, c_char_p, POINTER(POINTER(c_char_p))]),
         "free_names": (None, [POINTER(c_char_p)]),
         "begin_open": (c_int, [handle, c_char_p, c_uint32, c_uint32, c_int64, output, output]),
         "close": (c_int, [handle]),

@@ -41,6 +41,11 @@ bool AccessControl::is_mount_key(std::string_view public_key) const {
   return std::ranges::count(mount_hosts_.public_keys, public_key) > 0;
 }
 
+bool AccessControl::is_group_key(std::string_view public_key) const {
+  const std::lock_guard lock{mutex_};
+  return std::ranges::count(mount_hosts_.group_keys, public_key) > 0;
+}
+
 bool AccessControl::is_mount_host(const SocketAddress& address) const {
   const std::lock_guard lock{mutex_};
   return std::ranges::any_of(mount_hosts_.addresses,

@@ -9,6 +9,7 @@
 
 #include "access/client_rules.h"
 #include "access/group_cache.h"
+#include "base/spinning_lock.h"
 #include "base/time.h"
 #include "net/local_peer.h"
 #include "net/tls.h"
@@ -46,9 +47,10 @@ struct AccessPolicy {
 
 inline constexpr const char* kUnlistedNetworkReason = "its network is not listed in allow_network";
 
-/// The servers of the cluster that have a mount. See MountKey.
+/// The servers of the cluster. See MountKey.
 struct MountHosts {
-  std::vector<std::string> public_keys;
+  std::vector<std::string> public_keys;  ///< Of the groups that have a mount.
+  std::vector<std::string> group_keys;   ///< Of all groups.
   std::vector<IpNetwork> addresses;
 };
 
@@ -81,6 +83,7 @@ class AccessControl {
 
   void set_mount_hosts(MountHosts hosts);
   [[nodiscard]] bool is_mount_key(std::string_view public_key) const;
+  [[nodiscard]] bool is_group_key(std::string_view public_key) const;
   /// Such a peer may connect from any network, but then gets nothing without a mount key.
   [[nodiscard]] bool is_mount_host(const SocketAddress& address) const;
 
@@ -121,7 +124,7 @@ class AccessControl {
   const RefusalHandler on_refusal_;
   GroupCache group_cache_;
   std::mutex replace_mutex_;
-  mutable std::mutex mutex_;  ///< Guards the members below. Taken before a connection's mutex.
+  mutable SpinningMutex mutex_;  ///< Guards the members below. Taken before a connection's mutex.
   std::shared_ptr<const AccessPolicy> policy_;
   absl::flat_hash_map<Connection*, Entry> entries_;
   MountHosts mount_hosts_;

@@ -29,7 +29,10 @@ AdminJson describe_refusal(const AccessRefusal& refusal, uint64_t count) {
 }
 
 AdminJson describe_permissions(const FileMetadata& file) {
-  return {{"mode", fmt::format("{:04o}", file.mode)}, {"uid", file.uid}, {"gid", file.gid}};
+  AdminJson row{{"mode", fmt::format("{:04o}", file.mode)}, {"uid", file.uid}, {"gid", file.gid}};
+  if (file.acls.access_acl) row["acl"] = file.acls.access_acl.format_text();
+  if (file.acls.default_acl) row["default_acl"] = file.acls.default_acl.format_text();
+  return row;
 }
 
 AdminJson describe_change(const FileChange& change) {

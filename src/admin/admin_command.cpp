@@ -120,8 +120,10 @@ std::string normalize_decimal(std::string& text) {
 /// Declares a subcommand whose options are stored in the JSON object of its arguments.
 class SubcommandBuilder {
  public:
-  SubcommandBuilder(CLI::App& app, const std::string& name, const std::string& description)
-      : subcommand_(add_admin_subcommand(app, name, description,
+  SubcommandBuilder(CLI::App& app, const std::string& name, const std::string& description,
+                    AdminJson arguments = AdminJson::object())
+      : arguments_(std::make_shared<AdminJson>(std::move(arguments))),
+        subcommand_(add_admin_subcommand(app, name, description,
                                          [arguments = arguments_] { return *arguments; })) {}
 
   template <typename Value>
@@ -152,7 +154,7 @@ class SubcommandBuilder {
   }
 
  private:
-  std::shared_ptr<AdminJson> arguments_ = std::make_shared<AdminJson>(AdminJson::object());
+  std::shared_ptr<AdminJson> arguments_;
   CLI::App* subcommand_;
 };
 
@@ -184,6 +186,11 @@ void add_inspection_subcommands(CLI::App& app) {
 
   SubcommandBuilder contention{app, "contention", "Show the hottest files and slowest holders"};
   contention.add_option<uint32_t>("--limit", "limit", "Rows per table", 10);
+
+  SubcommandBuilder top{app, "top", "Show requests, bytes and latency by client, user and file"};
+  top.add_option<double>("--seconds", "seconds", "Time to watch the server, up to 60", 2);
+  top.add_option<std::string>("--sort", "sort", "bytes, requests or latency", "bytes");
+  top.add_option<uint32_t>("--limit", "limit", "Rows per table", 10);
 }
 
 void add_control_subcommands(CLI::App& app) {
@@ -211,6 +218,23 @@ void add_control_subcommands(CLI::App& app) {
       ->required();
 }
 
+void add_quota_subcommands(CLI::App& app) {
+  add_admin_subcommand(app, "quotas", "Show the usage and limits of each quota, fullest first");
+  const auto add_target = [](SubcommandBuilder& builder) {
+    builder.add_option<std::string>("PATH", "path", "Directory, from the root of the export");
+    builder.add_option<std::string>("--user", "user", "Name or ID of the owner, instead of PATH");
+  };
+  SubcommandBuilder set{app, "set-quota", "Limit the bytes or files of a tree or a user"};
+  add_target(set);
+  set.add_option<std::string>("--bytes", "bytes", "Such as 500G, or none; default: unchanged");
+  set.add_option<std::string>("--files", "files", "A number, or none; default: unchanged");
+  SubcommandBuilder remove{app,
+                           "remove-quota",
+                           "Remove both limits of a tree or a user",
+                           {{"bytes", "none"}, {"files", "none"}}};
+  add_target(remove);
+}
+
 }  // namespace
 
 void add_admin_command(CLI::App& app) {
@@ -231,6 +255,7 @@ void add_admin_command(CLI::App& app) {
   admin->add_flag("--json")->description("Print JSON instead of tables");
   add_inspection_subcommands(app);
   add_control_subcommands(app);
+  add_quota_subcommands(app);
 }
 
 CLI::Option* add_admin_target_option(

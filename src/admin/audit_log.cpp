@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "admin/text_format.h"
+#include "storage/file_io.h"
 #include "storage/schema/tables.h"
 
 namespace rangefs {
@@ -21,15 +22,18 @@ constexpr std::chrono::seconds kSyncInterval{1};
 /// For the other events among and after the recovered records. Past this, a record may be repeated.
 constexpr size_t kRecoveryMarginSize = size_t{4} << 20;
 
-/// Up to `max_size` bytes from the end of the file. Empty if it cannot be read.
-std::string read_tail(const std::filesystem::path& path, size_t max_size) {
-  std::error_code error;
-  const uintmax_t file_size = std::filesystem::file_size(path, error);
-  if (error) return {};
-  std::string tail(std::min<uintmax_t>(file_size, max_size), '\0');
-  std::ifstream file{path, std::ios::binary};
-  file.seekg(-std::ssize(tail), std::ios::end).read(tail.data(), std::ssize(tail));
-  tail.resize(file.gcount());
+/// Returns up to `max_size` bytes from the end of the file, after writing them again: a failed sync
+/// leaves its pages clean in the cache, so no later sync would write them. Empty after an error.
+std::string rewrite_tail(const std::filesystem::path& path, size_t max_size) {
+  const UniqueFd file{open(path.c_str(), O_RDWR | O_CLOEXEC)};
+  const off_t file_size = file ? lseek(file.get(), 0, SEEK_END) : -1;
+  if (file_size < 0) return {};
+  std::string tail(std::min<size_t>(file_size, max_size), '\0');
+  const off_t offset = file_size - std::ssize(tail);
+  if (pread(file.get(), tail.data(), tail.size(), offset) != std::ssize(tail) ||
+      !write_fully(file.get(), offset, tail)) {
+    return {};
+  }
   return tail;
 }
 
@@ -106,7 +110,7 @@ void AuditLog::recover_records(std::vector<AuditRecord> records) {
   wait_until_written();
   size_t size = kRecoveryMarginSize;
   for (const AuditRecord& record : records) size += record.line.size();
-  const std::string tail = read_tail(path_, size);
+  const std::string tail = records.empty() ? "" : rewrite_tail(path_, size);
   const absl::flat_hash_set<absl::string_view> lines = absl::StrSplit(tail, '\n');
   for (AuditRecord& record : records) {
     if (lines.contains({record.line.data(), record.line.size() - 1})) record.line.clear();

@@ -25,15 +25,25 @@ StoreResult<NamedFile> resolve_path(const Store& store, std::string_view path) {
   return file;
 }
 
+tl::unexpected<std::string> describe_absent_path(std::string_view path) {
+  return tl::make_unexpected(
+      fmt::format("path={} does not exist; paths start at the root of the export", path));
+}
+
 }  // namespace
+
+tl::expected<FileMetadata, std::string> find_file(const Store& store, std::string_view path) {
+  const auto file = resolve_path(store, path).and_then([&](const NamedFile& named) {
+    return store.get_metadata(named.file_id);
+  });
+  if (!file) return describe_absent_path(path);
+  return *file;
+}
 
 tl::expected<FileListing, std::string> list_regular_files(const Store& store,
                                                           std::string_view path) {
   auto start = resolve_path(store, path);
-  if (!start) {
-    return tl::make_unexpected(
-        fmt::format("path={} does not exist; paths start at the root of the export", path));
-  }
+  if (!start) return describe_absent_path(path);
   const FileMetadata start_file = store.get_metadata(start->file_id).value_or(FileMetadata{});
   FileListing listing{.is_remote = is_referral(start_file),
                       .is_in_volume = start_file.volume_id != 0};

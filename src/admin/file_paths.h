@@ -26,6 +26,9 @@ struct FileListing {
 tl::expected<FileListing, std::string> list_regular_files(const Store& store,
                                                           std::string_view path);
 
+/// The file at `path`, or the referral of the remote volume that has it.
+tl::expected<FileMetadata, std::string> find_file(const Store& store, std::string_view path);
+
 /// One path of the file, or "(deleted file ID)".
 std::string find_path(const Store& store, FileId file_id);
 

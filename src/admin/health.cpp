@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "admin/quota_commands.h"
 #include "admin/report_json.h"
 #include "admin/server_slot.h"
 
@@ -44,6 +45,7 @@ void check_server_health(const AttachedServer& attached, Health& health) {
                     file_ids.size(), paths.empty() ? "" : paths.front()));
   }
   check_fences(attached.server.list_fences(), health);
+  add_quota_warning(attached.store, health.warnings);
   const GraceReport grace = attached.server.get_grace_report();
   if (grace.is_active && grace.waiting_file_count > 0) {
     health.warnings.push_back(fmt::format(

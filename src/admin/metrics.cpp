@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <map>
 
+#include "admin/quota_commands.h"
 #include "admin/report_json.h"
 #include "admin/timeline.h"
 
@@ -98,6 +99,7 @@ std::vector<MetricSample> collect_server_metrics(const AttachedServer& attached)
   add_sample("files", "Files and directories", space.file_count);
   add_sample("disk_size_bytes", "Size of the data directory's file system", space.total_bytes);
   add_sample("disk_available_bytes", "Space available for file data", space.available_bytes);
+  add_quota_metrics(attached.store, samples);
   return samples;
 }
 

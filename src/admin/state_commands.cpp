@@ -11,10 +11,12 @@
 
 #include "admin/encoded_table.h"
 #include "admin/fence_commands.h"
-#include "admin/party_names.h"
+#include "admin/owner_names.h"
+#include "admin/quota_commands.h"
 #include "admin/report_json.h"
 #include "admin/revoke_command.h"
 #include "admin/text_format.h"
+#include "admin/top_command.h"
 #include "admin/wait_command.h"
 
 namespace rangefs {
@@ -71,24 +73,24 @@ AdminResult run_on_path(const AttachedServer& attached, const AdminJson& argumen
   return result;
 }
 
-AdminJson append_process_columns(AdminJson row, const PartyName& name) {
+AdminJson append_process_columns(AdminJson row, const OwnerName& name) {
   row["user"] = name.user;
   row["program"] = name.program;
   row["pid"] = name.process_id == 0 ? AdminJson{} : AdminJson(name.process_id);
   return row;
 }
 
-AdminJson describe_lock(const std::string& path, const LockReport& lock, PartyNamer& namer) {
+AdminJson describe_lock(const std::string& path, const LockReport& lock, OwnerNameResolver& namer) {
   AdminJson row = append_range_columns({{"path", path}}, lock.range);
   row["kind"] = lock.kind == LockKind::kExclusive ? "exclusive" : "shared";
-  row =
-      append_process_columns(std::move(row), namer.name_party({lock.client, lock.uid, lock.owner}));
+  row = append_process_columns(std::move(row),
+                               namer.resolve_name({lock.client, lock.uid, lock.owner}));
   row["lock_owner"] = make_printable(lock.owner.substr(0, lock.owner.find(" uid ")));
   return row;
 }
 
 AdminJson describe_delegation(const std::string& path, const DelegationReport& delegation,
-                              PartyNamer& namer) {
+                              OwnerNameResolver& namer) {
   static constexpr std::array kKindNames{"write", "read", "ranges"};
   const auto& recall_age = delegation.recall_age;
   const char* state = recall_age ? "recalled" : "held";
@@ -99,7 +101,7 @@ AdminJson describe_delegation(const std::string& path, const DelegationReport& d
       {"age_seconds", to_seconds(delegation.age)},
       {"recall_age_seconds", recall_age ? AdminJson(to_seconds(*recall_age)) : AdminJson{}}};
   return append_client_columns(
-      append_process_columns(row, namer.name_party({delegation.client, delegation.uid})),
+      append_process_columns(row, namer.resolve_name({delegation.client, delegation.uid})),
       delegation.client);
 }
 
@@ -113,7 +115,7 @@ AdminResult list_locks(AttachedServer& attached, const AdminJson& arguments,
         fmt::format("offset={} and length={} give an empty range or overflow", offset, length));
   }
 
-  PartyNamer namer;
+  OwnerNameResolver namer;
   EncodedTable holders;
   EncodedTable waiters;
   EncodedTable delegations;
@@ -163,7 +165,7 @@ AdminResult list_delegations(AttachedServer& attached, const AdminJson& argument
     const FileId file_id = delegation.file_id;
     delegations[file_id].push_back(std::move(delegation));
   }
-  PartyNamer namer;
+  OwnerNameResolver namer;
   EncodedTable rows;
   for (const auto& [file_id, path] : files) {
     if (const auto entry = delegations.extract(file_id)) {
@@ -277,7 +279,7 @@ AdminResult recall_files(const ServerSlot& slot, std::shared_ptr<AttachedServer>
     if (!attached) return tl::make_unexpected(kNotServingMessage);
   }
 
-  PartyNamer namer;
+  OwnerNameResolver namer;
   auto outstanding = AdminJson::array();
   for (const auto& [file_id, path] : files) {
     for (const auto& delegation : attached->server.describe_file(file_id).delegations) {
@@ -316,6 +318,14 @@ void add_state_commands(const CommandRegistrar& register_command, const ServerSl
   add_command("grace", AdminAccess::kReadOnly, describe_grace);
   add_command("contention", AdminAccess::kReadOnly, describe_contention);
   add_command("waits", AdminAccess::kReadOnly, list_waits);
+  register_command("top", AdminAccess::kReadOnly, [&slot](const AdminRequest& request) {
+    return report_top_activity(slot, request);
+  });
+  add_command("quotas", AdminAccess::kReadOnly, list_quotas);
+  for (const char* name : {"set-quota", "remove-quota"}) {
+    register_command(name, AdminAccess::kPrivileged,
+                     [&slot](const AdminRequest& request) { return set_quota(slot, request); });
+  }
   register_command("revoke", AdminAccess::kPrivileged,
                    [&slot](const AdminRequest& request) { return revoke_locks(slot, request); });
   // A fence's ID would let anybody guess the client's verifier.

@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 #include <utf8proc.h>
 
-#include "admin/party_names.h"
+#include "admin/owner_names.h"
 #include "admin/report_json.h"
 
 namespace rangefs {
@@ -14,8 +14,8 @@ namespace {
 /// Indexed by WaitCause.
 constexpr std::array kCauseNames{"lock", "recall", "grace"};
 
-void append_party_columns(AdminJson& row, const std::string& role, const Party& party,
-                          const PartyName& name) {
+void append_party_columns(AdminJson& row, const std::string& role, const LockOwnerIdentity& party,
+                          const OwnerName& name) {
   row[role + "_host"] = name.host;
   row[role + "_user"] = name.user;
   row[role + "_program"] = name.program;
@@ -23,7 +23,7 @@ void append_party_columns(AdminJson& row, const std::string& role, const Party& 
   row[role + "_address"] = party.client.address;
 }
 
-std::string get_advice(const CurrentWait& wait, const PartyName& holder) {
+std::string get_advice(const CurrentWait& wait, const OwnerName& holder) {
   const double remaining_seconds = to_seconds(wait.remaining_time);
   if (wait.cause == WaitCause::kGrace) {
     return fmt::format("A client has not returned since the restart. Start it, or wait {:.0f} s.",
@@ -43,13 +43,14 @@ std::string get_advice(const CurrentWait& wait, const PartyName& holder) {
              : "Let the holder finish, or end all its locks.";
 }
 
-AdminJson describe_wait(const CurrentWait& wait, const std::string& path, PartyNamer& namer) {
+AdminJson describe_wait(const CurrentWait& wait, const std::string& path,
+                        OwnerNameResolver& namer) {
   AdminJson row{{"wait_seconds", to_seconds(wait.duration)}, {"path", path}};
   row = append_range_columns(std::move(row), wait.range);
   row["waits_for"] = kCauseNames.at(static_cast<size_t>(wait.cause));
-  append_party_columns(row, "waiter", wait.waiter, namer.name_party(wait.waiter));
-  const Party holder = wait.holder.value_or(Party{});
-  const PartyName holder_name = namer.name_party(holder);
+  append_party_columns(row, "waiter", wait.waiter, namer.resolve_name(wait.waiter));
+  const LockOwnerIdentity holder = wait.holder.value_or(LockOwnerIdentity{});
+  const OwnerName holder_name = namer.resolve_name(holder);
   append_party_columns(row, "holder", holder, holder_name);
   row["advice"] = get_advice(wait, holder_name);
   if (holder.client.client_id == 0) {
@@ -97,7 +98,7 @@ AdminResult list_waits(AttachedServer& attached, const AdminJson& arguments) {
   auto waits = attached.server.list_waits(BootClock::now());
   std::ranges::stable_sort(waits, std::greater{}, &CurrentWait::duration);
 
-  PartyNamer namer;
+  OwnerNameResolver namer;
   auto rows = AdminJson::array();
   size_t match_count = words.empty() ? waits.size() : 0;
   for (const CurrentWait& wait : waits) {

@@ -66,6 +66,7 @@ class BackupOutput {
                            "standard error has the same destination as the backup, which its "
                            "messages would damage");
     }
+    if (!is_partial_file_) read_overwritten_header();
     return {};
   }
 
@@ -159,6 +160,16 @@ class BackupOutput {
     if (error) return make_system_error(error.value(), "follow the link", path_.native());
     path_ = std::move(target);
     return {};
+  }
+
+  /// A block device, or a regular file as standard output, is overwritten in place.
+  void read_overwritten_header() {
+    const fs::path descriptor_path = fmt::format("/proc/self/fd/{}", fileno(file_.get()));
+    std::error_code error;
+    const fs::file_status status = fs::status(descriptor_path, error);
+    if (!fs::is_block_file(status) && !fs::is_regular_file(status)) return;
+    const auto backup = BackupFile::open(descriptor_path);
+    if (backup) replaced_header_ = backup->get_header();
   }
 
   IoResult<> check_is_replaceable() {

@@ -15,8 +15,8 @@ std::string describe_partly_restored_file(std::string_view path) {
 void BackupOmissions::add_row(const MetadataKey& key, std::string_view value) {
   if (const auto file = decode_file_row(key, value)) {
     if (is_referral(*file)) referral_ids_.push_back(file->file_id);
-  } else if (EntryRow entry; key.table == MetadataTable::kFiles && key.child_id > kSymlinkChildId &&
-                             decode_value(value, entry)) {
+  } else if (EntryRow entry; key.table == MetadataTable::kFiles &&
+                             key.child_id > kExtensionChildId && decode_value(value, entry)) {
     links_.try_emplace(entry.file_id, key.id, entry.name);
   } else if (const auto file_id = decode_restore_mark(key, value);
              file_id && links_.contains(*file_id)) {

@@ -5,6 +5,7 @@
 
 #include "backup/store_access.h"
 #include "base/unique_fd.h"
+#include "storage/extension_row.h"
 #include "storage/file_io.h"
 #include "storage/migration/legacy_records.h"
 
@@ -61,9 +62,18 @@ class BackupView final : public VerifiedView {
 
   [[nodiscard]] StoreResult<FileMetadata> get_metadata(FileId file_id) const override {
     const auto row = rows_.find(make_file_key(file_id));
-    const auto file = row != rows_.end() ? decode_file_row(row->first, row->second) : std::nullopt;
+    auto file = row != rows_.end() ? decode_file_row(row->first, row->second) : std::nullopt;
     if (!file) return tl::make_unexpected(StoreError::kStale);
-    return *file;
+    return read_extension_row(file_id).map([&](const ExtensionRow& extension) {
+      file->acls = extension.acls;
+      return *file;
+    });
+  }
+
+  [[nodiscard]] StoreResult<ExtendedAttributes> get_extended_attributes(
+      FileId file_id) const override {
+    return read_extension_row(file_id).map(
+        [](const ExtensionRow& row) { return row.extended_attributes; });
   }
 
   [[nodiscard]] StoreResult<std::vector<StoredEntry>> list_directory(
@@ -72,7 +82,8 @@ class BackupView final : public VerifiedView {
       return tl::make_unexpected(StoreError::kNotDirectory);
     }
     std::vector<StoredEntry> entries;
-    for (auto row = rows_.upper_bound(make_file_key(directory_id, cookie));
+    for (auto row =
+             rows_.upper_bound(make_file_key(directory_id, std::max(cookie, kExtensionChildId)));
          row != rows_.end() && make_file_key(directory_id).covers(row->first) &&
          entries.size() < max_count;
          ++row) {
@@ -126,6 +137,13 @@ class BackupView final : public VerifiedView {
   }
 
  private:
+  [[nodiscard]] StoreResult<ExtensionRow> read_extension_row(FileId file_id) const {
+    const auto row = rows_.find(make_file_key(file_id, kExtensionChildId));
+    ExtensionRow extension;
+    if (row == rows_.end() || decode_value(row->second, extension)) return extension;
+    return tl::make_unexpected(StoreError::kIo);
+  }
+
   /// Its operations interleave the files with their later changes, so the names are known only at
   /// the end.
   IoResult<> load_version1(BackupFile& file, std::string_view path) {

@@ -11,6 +11,7 @@
 #include "base/time.h"
 #include "replication/membership/replica_disk.h"
 #include "storage/migration/legacy_records.h"
+#include "storage/schema/tables.h"
 
 namespace rangefs {
 namespace {
@@ -161,6 +162,16 @@ class BackupWriter {
           }
           return rows.get_size() < kTargetFrameSize ? IoResult<>{} : flush_rows();
         }));
+    // A snapshot has no quotas or schedules, so every backup takes the current ones.
+    for (const Quota& quota : store_.list_quotas()) {
+      const MetadataKey key = make_quota_key(quota.target);
+      if (key.table == UserQuotaRow::kTable || view_.get_metadata(key.id)) {
+        rows(BackupRow{key, encode_value(quota.limits)});
+      }
+    }
+    for (const auto& [key, schedule] : store_.list_rows<SnapshotScheduleRow>()) {
+      rows(BackupRow{make_row_key<SnapshotScheduleRow>(key), encode_value(schedule)});
+    }
     rows(BackupRow{kEpochStartKey, encode_value(find_epoch_start(view_.get_cursor().position))});
     return flush_rows();
   }

@@ -112,6 +112,18 @@ class DifferenceCopier {
     return convert_result(target_.deallocate({offset, end_offset - offset}));
   }
 
+  /// Whether the target's block at `offset` is not known to have data. Offsets must ascend.
+  bool may_be_hole(uint64_t offset) {
+    if (offset >= target_size_) return true;
+    if (offset >= target_run_end_) {
+      const uint64_t data_offset = target_.find_data(offset).value_or(target_size_);
+      is_target_run_hole_ = data_offset > offset;
+      target_run_end_ =
+          is_target_run_hole_ ? data_offset : target_.find_hole(offset).value_or(offset);
+    }
+    return is_target_run_hole_;
+  }
+
   IoResult<> copy_data(DataExtent part, std::string_view expected) {
     const uint64_t offset = part.offset;
     const size_t length = part.length;
@@ -123,7 +135,7 @@ class DifferenceCopier {
       }
       return {};
     }
-    current_.resize(length);
+    current_.assign(length, '\0');
     const bool is_comparable =
         offset < target_size_ &&
         target_.read(offset, std::as_writable_bytes(std::span{current_})).value_or(0) == length;
@@ -138,6 +150,11 @@ class DifferenceCopier {
       RANGEFS_RETURN_IF_ERROR(begin_change());
       outcome_.written_bytes += end - start;
       if (mode_ == CopyMode::kCompare) {
+        for (size_t index = start; index < end; index += kBlockSize) {
+          const std::string_view block = std::string_view{current_}.substr(index, kBlockSize);
+          if (block.find_first_not_of('\0') == block.npos && may_be_hole(offset + index))
+            outcome_.growth_bytes += kBlockSize;
+        }
         start = end;
         continue;
       }
@@ -178,6 +195,8 @@ class DifferenceCopier {
   TransferReport& report_;
   CopyMode mode_;
   uint64_t next_target_data_ = 0;  ///< The target has a hole from the last range up to here.
+  uint64_t target_run_end_ = 0;    ///< Of the data or hole that `may_be_hole` has found last.
+  bool is_target_run_hole_ = false;
   CopyOutcome outcome_;
   DataExtent damage_;
   std::string buffer_;

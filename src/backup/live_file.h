@@ -29,6 +29,7 @@ struct CopyOutcome {
   bool has_wrong_data = false;
   bool has_source_damage = false;
   uint64_t written_bytes = 0;
+  uint64_t growth_bytes = 0;  ///< From a comparison: of the blocks that may fill holes.
 };
 
 /// Gives `target`, of `target_size` bytes, the size and contents of `file`, durably, by writing

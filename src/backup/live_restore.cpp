@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <future>
+#include <mutex>
 #include <set>
 #include <thread>
 
@@ -14,6 +15,8 @@
 #include "state/model/server_options.h"
 #include "storage/blocks/block_map.h"
 #include "storage/format.h"
+#include "storage/quota_types.h"
+#include "wire/xattr_types.h"
 
 namespace rangefs {
 namespace {
@@ -33,6 +36,7 @@ enum class RewriteState : uint8_t {
   kNone,  ///< There is no such file, or a step has failed.
   kNeedsSpace,
   kPlanned,
+  kDeferred,  ///< Refused beside other rewrites, before any change. It is tried again alone.
   kComplete,
 };
 
@@ -53,6 +57,7 @@ struct Entry {
   RewriteState rewrite_state = RewriteState::kNone;
   std::optional<std::vector<DataExtent>> changes;  ///< See `copy_differences`.
   uint64_t needed_bytes = 0;                       ///< Of free space, for the rewrite.
+  uint64_t growth_bytes = 0;                       ///< Of its quotas, at most.
   bool is_different = false;
   bool is_marked = false;  ///< By this restore.
   bool is_source_incomplete =
@@ -255,9 +260,28 @@ class LiveRestore {
     return {};
   }
 
-  [[nodiscard]] IoResult<> set_mark(const Entry& entry, bool is_marked) const {
-    return run_server_step({{"file_id", entry.node->attributes.file_id}, {"is_marked", is_marked}})
-        .map([](const AdminJson&) {});
+  [[nodiscard]] IoResult<> set_mark(const Entry& entry, bool is_marked,
+                                    AdminJson arguments = AdminJson::object()) const {
+    arguments["file_id"] = entry.node->attributes.file_id;
+    arguments["is_marked"] = is_marked;
+    return run_server_step(arguments).map([](const AdminJson&) {});
+  }
+
+  /// Adds what the rewrite of `entry` needs of quotas to that of the running rewrites, or subtracts
+  /// it if `sign` is -1. Returns the sums that concern `entry`, as arguments for `set_mark`.
+  AdminJson add_pending_usage(const Entry& entry, bool changes_owner, int64_t sign) {
+    const std::scoped_lock lock{pending_mutex_};
+    AdminJson arguments = AdminJson::object();
+    pending_growth_bytes_ += sign * entry.growth_bytes;
+    if (entry.growth_bytes > 0) arguments["growth_bytes"] = pending_growth_bytes_;
+    QuotaUsage& usage = pending_usages_by_uid_[entry.source.uid];
+    usage.byte_count += sign * (changes_owner ? entry.source.space_used : entry.growth_bytes);
+    if (!changes_owner) return arguments;
+    usage.file_count += sign;
+    arguments["new_owner"] = {{"uid", entry.source.uid},
+                              {"byte_count", usage.byte_count},
+                              {"file_count", usage.file_count}};
+    return arguments;
   }
 
   /// Whether the name still has the file that it has in the source.
@@ -492,6 +516,10 @@ class LiveRestore {
         // two versions.
         run_in_parallel(&LiveRestore::mark_file);
         run_in_parallel(&LiveRestore::rewrite_file);
+        for (Entry& entry : entries_) {
+          if (entry.rewrite_state == RewriteState::kDeferred)
+            run_step(&LiveRestore::rewrite_file, entry);
+        }
         deadline = BootClock::now() + kFreeSpaceTimeout;
       } else if (BootClock::now() < deadline) {
         std::this_thread::sleep_for(kFreeSpacePollInterval);
@@ -528,6 +556,11 @@ class LiveRestore {
       return {};
     }
     entry.is_different = outcome->has_changed;
+    // A range from `fallocate` looks like a hole, but counts already.
+    const client::Attributes& current = entry.node->attributes;
+    const uint64_t dense_bytes = round_up_to_block(std::max(current.size, entry.source.size));
+    entry.growth_bytes =
+        std::min(outcome->growth_bytes, dense_bytes - std::min(dense_bytes, current.space_used));
     entry.needed_bytes = estimate_needed_bytes(entry, outcome->written_bytes);
     // The rewrite reports the damage.
     entry.rewrite_state = entry.is_different || outcome->has_source_damage
@@ -545,15 +578,31 @@ class LiveRestore {
   }
 
   IoResult<> rewrite_file(Entry& entry) {
-    if (entry.rewrite_state != RewriteState::kPlanned) return {};
+    const bool is_alone = entry.rewrite_state == RewriteState::kDeferred;
+    if (entry.rewrite_state != RewriteState::kPlanned && !is_alone) return {};
     entry.rewrite_state = RewriteState::kNone;
     bool has_changed = false;
-    // The server refuses the mark if its disk has filled meanwhile.
+    bool is_refused = false;
+    // The server refuses the mark if its disk has filled meanwhile, or if the quotas of the file
+    // and of its earlier owner cannot take the growth of all rewrites that have begun. That sum is
+    // only an upper bound: it includes other trees, and blocks that are already written.
+    const bool changes_owner = entry.node->attributes.uid != entry.source.uid;
+    const AdminJson pending_usage = add_pending_usage(entry, changes_owner, 1);
     const auto begin_change = [&] {
-      return set_mark(entry, true).map([&] { entry.is_marked = has_changed = true; });
+      IoResult<> marked = set_mark(entry, true, pending_usage);
+      is_refused = !marked;
+      if (marked) entry.is_marked = has_changed = true;
+      return marked;
     };
     const auto outcome =
         check_path(entry).and_then([&] { return restore_data(entry, begin_change); });
+    // Before other files take the owner's quota. `finish_rewrite` repeats it and reports a failure.
+    if (outcome && has_changed && changes_owner) static_cast<void>(restore_permissions(entry));
+    add_pending_usage(entry, changes_owner, -1);
+    if (is_refused && !is_alone) {
+      entry.rewrite_state = RewriteState::kDeferred;
+      return {};
+    }
     if (outcome && !outcome->has_wrong_data) {
       entry.rewrite_state = RewriteState::kComplete;
     } else if (entry.is_marked && !has_changed &&
@@ -567,9 +616,53 @@ class LiveRestore {
     if (entry.rewrite_state != RewriteState::kComplete) return {};
     if (!entry.is_marked) RANGEFS_RETURN_IF_ERROR(check_path(entry));
     const bool is_marked = entry.is_marked || marked_ids_.contains(entry.node->attributes.file_id);
+    // Only the mark keeps the restored data from those whom the current permissions admit.
+    const IoResult<bool> has_restored_permissions = restore_permissions(entry);
+    if (!has_restored_permissions && is_marked) {
+      return make_io_error(IoErrorKind::kIo,
+                           "it stays partly restored, because its owner, mode and ACL could not be "
+                           "set: {}",
+                           has_restored_permissions.error().message);
+    }
+    RANGEFS_RETURN_IF_ERROR(has_restored_permissions);
     if (is_marked) RANGEFS_RETURN_IF_ERROR(set_mark(entry, false));
     // This also makes the removal of the mark durable.
-    return restore_attributes(entry, is_marked);
+    return restore_attributes(entry, is_marked || *has_restored_permissions);
+  }
+
+  static bool has_source_permissions(const Entry& entry) {
+    const FileMetadata& source = entry.source;
+    const client::Attributes& current = entry.node->attributes;
+    return current.mode == source.mode && current.uid == source.uid && current.gid == source.gid &&
+           current.access_acl == source.acls.access_acl.format_text() &&
+           current.default_acl == source.acls.default_acl.format_text();
+  }
+
+  static client::AttributeChanges make_permission_changes(const Entry& entry) {
+    const FileMetadata& source = entry.source;
+    const client::Attributes& current = entry.node->attributes;
+    const std::string access_acl = source.acls.access_acl.format_text();
+    const std::string default_acl = source.acls.default_acl.format_text();
+    client::AttributeChanges changes{.uid = source.uid, .gid = source.gid};
+    if (source.type != FileType::kSymlink) changes.mode = source.mode;
+    if (access_acl != current.access_acl) changes.access_acl = access_acl;
+    if (default_acl != current.default_acl) changes.default_acl = default_acl;
+    return changes;
+  }
+
+  /// Gives an open file the source's owner, group, mode and ACL. Returns whether they differed.
+  IoResult<bool> restore_permissions(Entry& entry) {
+    // The file's lock does not prevent a change of them.
+    const auto current = convert_result(entry.file.get_attributes());
+    RANGEFS_RETURN_IF_ERROR(current);
+    entry.node->attributes = *current;
+    if (has_source_permissions(entry)) return false;
+    return convert_result(
+               client_.set_attributes(entry.node->handle, make_permission_changes(entry)))
+        .map([&](const client::Attributes& changed) {
+          entry.node->attributes = changed;
+          return true;
+        });
   }
 
   IoResult<> restore_file(Entry& entry) {
@@ -611,6 +704,39 @@ class LiveRestore {
                      attributes.device_minor == entry.source.device_minor;
   }
 
+  /// Returns whether they differed.
+  IoResult<bool> restore_extended_attributes(const Entry& entry) {
+    const auto expected = source_.get_extended_attributes(entry.source.file_id);
+    if (!expected)
+      return make_io_error(IoErrorKind::kCorrupt, "its extended attributes are unreadable");
+    const client::Handle& handle = entry.node->handle;
+    std::vector<client::ExtendedAttributeChange> changes;
+    if (!entry.is_created) {
+      auto listed = client_.list_extended_attributes(handle);
+      // A server of 0.4.0 has none.
+      if (!listed && get_errno(listed.error()) == EOPNOTSUPP) listed.emplace();
+      const auto names = convert_result(listed);
+      RANGEFS_RETURN_IF_ERROR(names);
+      // The differing values are removed first, so that the restored ones fit.
+      bool is_equal = names->size() == expected->size();
+      for (const std::string& name : *names) {
+        const auto attribute = expected->find(name.substr(nfs::kUserXattrPrefix.size()));
+        if (attribute != expected->end() &&
+            client_.get_extended_attribute(handle, name) == attribute->second)
+          continue;
+        is_equal = false;
+        changes.push_back({name});
+      }
+      if (is_equal) return false;
+    }
+    for (const auto& [name, value] : *expected)
+      changes.push_back({std::string{nfs::kUserXattrPrefix} + name, value});
+    for (const client::ExtendedAttributeChange& change : changes) {
+      RANGEFS_RETURN_IF_ERROR(convert_result(client_.change_extended_attribute(handle, change)));
+    }
+    return !changes.empty();
+  }
+
   /// A directory that exists keeps its times, because it keeps its newer entries.
   IoResult<> restore_attributes(const Entry& entry, bool is_changed) {
     const FileMetadata& source = entry.source;
@@ -618,14 +744,14 @@ class LiveRestore {
     const bool restores_times = !is_directory(entry) || entry.is_created;
     const Timestamp modify_time{current.modify_time.tv_sec,
                                 static_cast<uint32_t>(current.modify_time.tv_nsec)};
-    if (!is_changed && !entry.is_created && current.mode == source.mode &&
-        current.uid == source.uid && current.gid == source.gid &&
-        (!restores_times || modify_time == source.modify_time)) {
+    const IoResult<bool> has_restored_attributes = restore_extended_attributes(entry);
+    RANGEFS_RETURN_IF_ERROR(has_restored_attributes);
+    if (!is_changed && !entry.is_created && !*has_restored_attributes &&
+        has_source_permissions(entry) && (!restores_times || modify_time == source.modify_time)) {
       report_.add_unchanged_file();
       return {};
     }
-    client::AttributeChanges changes{.uid = source.uid, .gid = source.gid};
-    if (source.type != FileType::kSymlink) changes.mode = source.mode;
+    client::AttributeChanges changes = make_permission_changes(entry);
     if (restores_times) {
       changes.access_time = {source.access_time.seconds, source.access_time.nanoseconds};
       changes.modify_time = {source.modify_time.seconds, source.modify_time.nanoseconds};
@@ -668,6 +794,9 @@ class LiveRestore {
   TransferReport& report_;
   const std::atomic<bool>& is_cancelled_;
   uint64_t available_bytes_ = 0;
+  std::mutex pending_mutex_;  ///< Guards the next two.
+  uint64_t pending_growth_bytes_ = 0;
+  absl::flat_hash_map<uint32_t, QuotaUsage> pending_usages_by_uid_;
   LogPosition last_snapshot_position_ = 0;
   std::vector<std::string> damaged_paths_;  ///< Whose rows the source cannot read.
   absl::flat_hash_set<FileId> marked_ids_;  ///< By earlier restores.

@@ -5,7 +5,11 @@
 
 #include "admin/server_slot.h"
 #include "backup/live_restore.h"
+#include "backup/snapshot_retention.h"
+#include "backup/snapshot_schedules.h"
 #include "backup/store_access.h"
+#include "base/periodic_thread.h"
+#include "storage/schema/tables.h"
 
 namespace rangefs {
 namespace {
@@ -15,10 +19,13 @@ using Reference = StoreSlot::Reference;
 constexpr size_t kMaxNameLength = 64;
 constexpr size_t kMaxChangedRangeCount = 1 << 16;
 constexpr std::chrono::seconds kCommitTimeout{30};
+constexpr std::chrono::seconds kProgressInterval{2};
+constexpr std::chrono::seconds kScheduleCheckInterval{1};
+constexpr std::chrono::seconds kRetentionClockInterval{60};
 
 bool is_valid_name(std::string_view name) {
-  return !name.empty() && name.size() <= kMaxNameLength && name.front() != '-' &&
-         std::all_of(name.begin(), name.end(), [](char character) {
+  return !name.empty() && name.size() <= kMaxNameLength && name.front() != '-' && name != "." &&
+         name != ".." && std::all_of(name.begin(), name.end(), [](char character) {
            return absl::ascii_isalnum(character) ||
                   std::string_view{"-_.:"}.find(character) != std::string_view::npos;
          });
@@ -54,12 +61,44 @@ AdminResult reply_when_durable(const Reference& reference, LogPosition position,
   return result;
 }
 
-AdminResult list_snapshots(const Reference& reference, const AdminRequest& /*request*/) {
+IoResult<std::vector<SnapshotSpace>> measure_snapshots(const Reference& reference,
+                                                       const AdminRequest& request) {
+  // The monitoring listener serves this too.
+  static std::mutex mutex;
+  const std::unique_lock lock{mutex, std::try_to_lock};
+  if (!lock) return make_io_error(IoErrorKind::kLocked, "another `snapshots --space` is running");
+  TimePoint report_time = BootClock::now();
+  uint64_t file_count = 0;
+  return reference.store.measure_snapshots([&] {
+    ++file_count;
+    reference.store.yield_to_requests();
+    if (reference.stop_token.stop_requested()) return false;
+    if (BootClock::now() < report_time + kProgressInterval) return true;
+    report_time = BootClock::now();
+    return request.report_progress(fmt::format("measured {} files", file_count));
+  });
+}
+
+AdminResult list_snapshots(const Reference& reference, const AdminRequest& request) {
+  const bool has_space = request.arguments.value("space", false);
+  const auto spaces =
+      has_space ? measure_snapshots(reference, request) : std::vector<SnapshotSpace>{};
+  if (!spaces) return tl::make_unexpected(spaces.error().message);
   AdminJson snapshots = AdminJson::array();
   for (const NamedSnapshot& snapshot : reference.store.list_named_snapshots()) {
-    snapshots.push_back(describe_snapshot(snapshot));
+    AdminJson row = describe_snapshot(snapshot);
+    const auto retention_end = format_retention_end(reference.store, snapshot.position);
+    row["retained_until"] = retention_end ? AdminJson(*retention_end) : AdminJson{};
+    if (has_space) {
+      // One that is not measured is newer than the command.
+      const auto found = std::ranges::find(*spaces, snapshot.position, &SnapshotSpace::position);
+      const SnapshotSpace space = found != spaces->end() ? *found : SnapshotSpace{};
+      row.update({{"unique_bytes", space.unique_bytes}, {"held_bytes", space.held_bytes}});
+    }
+    snapshots.push_back(std::move(row));
   }
-  return AdminJson{{"snapshots", std::move(snapshots)}};
+  return AdminJson{{"snapshots", std::move(snapshots)},
+                   {"schedules", describe_snapshot_schedules(reference.store)}};
 }
 
 /// A snapshot has no restore marks, so a restore from it would make a mixed file lockable.
@@ -95,11 +134,110 @@ AdminResult create_snapshot(const AdminService& admin, const Reference& referenc
   return reply_when_durable(reference, snapshot->position, describe_snapshot(*snapshot));
 }
 
-AdminResult delete_snapshot(const Reference& reference, const AdminRequest& request) {
-  const std::string name = request.arguments.at("name");
-  const auto position = reference.store.delete_named_snapshot(name);
-  if (!position) return describe_failure(position.error(), name);
-  return reply_when_durable(reference, *position, {{"deleted", name}});
+/// The commands that depend on the retention clock, which it advances while this server serves.
+class RetentionService {
+ public:
+  explicit RetentionService(const StoreSlot& serving_slot) : serving_slot_(serving_slot) {}
+
+  AdminResult retain_snapshot(const Reference& reference, const AdminRequest& request) {
+    const std::string name = request.arguments.at("name");
+    const auto position = retention_.retain_snapshot(
+        reference.store, name, request.arguments.at("until"), BootClock::now());
+    RANGEFS_RETURN_IF_ERROR(position);
+    return reply_when_durable(
+        reference, *position,
+        {{"name", name}, {"retained_until", find_retention_end(reference.store, name)}});
+  }
+
+  AdminResult delete_snapshot(const Reference& reference, const AdminRequest& request) {
+    const std::string name = request.arguments.at("name");
+    retention_.advance_clock(reference.store, BootClock::now());
+    const auto position = reference.store.delete_named_snapshot(name);
+    if (!position && position.error() == StoreError::kInvalid) {
+      return tl::make_unexpected(fmt::format("the snapshot {} is retained until {}", name,
+                                             find_retention_end(reference.store, name)));
+    }
+    if (!position) return describe_failure(position.error(), name);
+    return reply_when_durable(reference, *position, {{"deleted", name}});
+  }
+
+ private:
+  static std::string find_retention_end(const LogStore& store, const std::string& name) {
+    const LogPosition position = find_snapshot(store, name).value_or(NamedSnapshot{}).position;
+    return format_retention_end(store, position).value_or("now");
+  }
+
+  const StoreSlot& serving_slot_;
+  SnapshotRetention retention_;
+  std::jthread thread_ = start_periodic_thread([this] {
+    if (const auto reference = serving_slot_.acquire_store())
+      retention_.advance_clock(reference->store, BootClock::now());
+    return kRetentionClockInterval;
+  });
+};
+
+/// Runs the schedules while this server serves.
+class SnapshotScheduler {
+ public:
+  SnapshotScheduler(const AdminService& admin, const StoreSlot& serving_slot)
+      : admin_(admin), serving_slot_(serving_slot) {}
+
+  AdminResult change_schedule(bool is_removal, const Reference& reference,
+                              const AdminRequest& request) {
+    const std::string name = request.arguments.at("name");
+    std::unique_lock lock{schedule_mutex_};
+    const auto position = is_removal ? remove_snapshot_schedule(reference.store, name)
+                                     : set_snapshot_schedule(reference.store, request.arguments);
+    lock.unlock();
+    RANGEFS_RETURN_IF_ERROR(position);
+    return reply_when_durable(reference, *position,
+                              {{"schedules", describe_snapshot_schedules(reference.store)}});
+  }
+
+  void add_warnings(Health& health) {
+    const std::lock_guard lock{failure_mutex_};
+    std::ranges::copy(failures_, std::back_inserter(health.warnings));
+  }
+
+ private:
+  std::vector<std::string> run_schedules() {
+    const auto reference = serving_slot_.acquire_store();
+    if (!reference || reference->store.list_rows<SnapshotScheduleRow>().empty() ||
+        is_waiting_for_resends())
+      return {};
+    const std::lock_guard lock{schedule_mutex_};
+    return run_snapshot_schedules(reference->store, [&](const std::string& name) {
+      const AdminRequest request{{{"name", name}}, [](const std::string&) { return true; }};
+      return create_snapshot(admin_, *reference, request).map([](const AdminJson&) {});
+    });
+  }
+
+  /// A snapshot's name must have the time at which it is taken.
+  [[nodiscard]] bool is_waiting_for_resends() const {
+    return !admin_.wait_for_resent_writes({{}, [](const std::string&) { return false; }});
+  }
+
+  const AdminService& admin_;
+  const StoreSlot& serving_slot_;
+  std::mutex schedule_mutex_;
+  std::mutex failure_mutex_;
+  std::vector<std::string> failures_;
+  std::jthread thread_ = start_periodic_thread([this] {
+    std::vector<std::string> failures = run_schedules();
+    const std::lock_guard lock{failure_mutex_};
+    failures_ = std::move(failures);
+    return kScheduleCheckInterval;
+  });
+};
+
+bool exceeds_quota(QuotaStore& store, const AdminJson& arguments) {
+  auto fits =
+      store.check_quotas(arguments.at("file_id"), arguments.value("growth_bytes", uint64_t{0}));
+  if (const auto owner = arguments.find("new_owner"); fits && owner != arguments.end()) {
+    fits = store.check_user_quota(owner->at("uid"),
+                                  {owner->at("byte_count"), owner->at("file_count")});
+  }
+  return !fits && fits.error() == StoreError::kQuotaExceeded;
 }
 
 AdminResult run_restore_step(const ServerSlot& slot, bool serves_root,
@@ -125,9 +263,13 @@ AdminResult run_restore_step(const ServerSlot& slot, bool serves_root,
   }
   const bool is_marked = request.arguments.at("is_marked");
   // A truncation would succeed, and the writes after it would not.
-  if (is_marked && (reference.store.get_statistics().is_out_of_space ||
-                    reference.store.get_space_usage().available_bytes == 0)) {
+  if (is_marked && reference.store.get_space_usage().available_bytes == 0) {
     return describe_failure(StoreError::kNoSpace, {});
+  }
+  if (exceeds_quota(reference.store, request.arguments) &&
+      (!attached->server.revoke_orphan_holders(BootClock::now()) ||
+       exceeds_quota(reference.store, request.arguments))) {
+    return tl::make_unexpected("the restore would exceed a quota; see `rangefs admin quotas`");
   }
   attached->server.set_restore_mark(request.arguments.at("file_id"), is_marked);
   return AdminJson::object();
@@ -221,7 +363,18 @@ void add_snapshot_commands(AdminService& admin, const std::filesystem::path& dat
   add_command("snapshots", AdminAccess::kReadOnly, list_snapshots);
   add_command("create-snapshot", AdminAccess::kPrivileged,
               std::bind_front(create_snapshot, std::cref(admin)));
-  add_command("delete-snapshot", AdminAccess::kPrivileged, delete_snapshot);
+  const auto retention = std::make_shared<RetentionService>(serving_slot);
+  add_command("delete-snapshot", AdminAccess::kPrivileged,
+              std::bind_front(&RetentionService::delete_snapshot, retention));
+  add_command("retain-snapshot", AdminAccess::kPrivileged,
+              std::bind_front(&RetentionService::retain_snapshot, retention));
+  // The handlers own it, and it has nothing to do once the slot is empty.
+  const auto scheduler = std::make_shared<SnapshotScheduler>(admin, serving_slot);
+  add_command("set-snapshot-schedule", AdminAccess::kPrivileged,
+              std::bind_front(&SnapshotScheduler::change_schedule, scheduler, false));
+  add_command("remove-snapshot-schedule", AdminAccess::kPrivileged,
+              std::bind_front(&SnapshotScheduler::change_schedule, scheduler, true));
+  admin.add_health_source(std::bind_front(&SnapshotScheduler::add_warnings, scheduler));
   add_command("accept-partial-restore", AdminAccess::kPrivileged,
               std::bind_front(accept_partial_restore, std::cref(admin.get_server_slot())));
   const StoreHandler run_step = std::bind_front(

@@ -1,7 +1,8 @@
 #pragma once
 
-// The store has no ACLs, extended attributes or inode flags. An import narrows each mode, so that
-// nobody gains access by their absence. See journal/bugs/backup/import-widened-access.md.
+// The store has POSIX ACLs and "user." attributes, but no other ACLs and no inode flags. An import
+// narrows each mode, so that nobody gains access by their absence. See
+// journal/bugs/backup/import-widened-access.md.
 
 #include <sys/types.h>
 
@@ -9,13 +10,16 @@
 #include <vector>
 
 #include "storage/io_error.h"
+#include "storage/store_types.h"
 
 namespace rangefs {
 
 struct SourcePermissions {
   /// Allows nothing that the source file denies to any user.
   mode_t mode = 0;
-  /// What the store cannot keep, such as "its ACL".
+  FileAcls acls;  ///< They agree with `mode`.
+  ExtendedAttributes extended_attributes;
+  /// What the store cannot keep, such as "its immutable flag".
   std::vector<std::string> dropped_attributes;
 };
 
@@ -24,7 +28,7 @@ struct SourcePermissions {
 IoResult<SourcePermissions> read_source_permissions(int directory, const std::string& name,
                                                     const std::string& path);
 
-/// `mode` without the access that the value of the extended attribute `name` denies.
-mode_t restrict_mode(mode_t mode, uid_t owner_uid, std::string_view name, std::string_view value);
+/// `mode` without the access that the extended attribute `name`, which is dropped, may deny.
+mode_t restrict_mode(mode_t mode, std::string_view name, std::string_view value);
 
 }  // namespace rangefs

@@ -5,6 +5,7 @@
 
 #include "backup/store_access.h"
 #include "storage/format.h"
+#include "storage/schema/tables.h"
 
 namespace rangefs {
 namespace {
@@ -98,6 +99,9 @@ class StoreChecker {
     }
     if (file.type == FileType::kSymlink && !store_.read_symlink(file.file_id)) {
       add_problem("its target is missing");
+    }
+    if (store_.find_row<RestoreMarkRow>({file.file_id})) {
+      add_problem("it is partly restored, and may mix two versions");
     }
     report_.add_file();
   }

@@ -5,12 +5,15 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <sys/xattr.h>
 
+#include "backup/quota_manifest.h"
 #include "backup/store_access.h"
 #include "base/unique_fd.h"
 #include "state/model/server_options.h"
 #include "storage/file_io.h"
 #include "storage/schema/tables.h"
+#include "wire/xattr_types.h"
 
 namespace rangefs {
 namespace {
@@ -49,8 +52,23 @@ IoResult<> call_on_path(std::string_view action, const fs::path& path, PathCall 
   return check_call(call(short_path->directory.get(), short_path->name.c_str()), action, path);
 }
 
-IoResult<> set_attributes(const fs::path& path, const FileMetadata& file) {
-  mode_t mode = file.mode;
+/// Not for a symbolic link.
+IoResult<> set_extended_attribute(const fs::path& path, const std::string& name,
+                                  std::string_view value) {
+  UniqueFd file;
+  RANGEFS_RETURN_IF_ERROR(call_on_path("open", path, [&](int directory, const char* short_name) {
+    file = UniqueFd{openat(directory, short_name, O_PATH | O_NOFOLLOW | O_CLOEXEC)};
+    return file.get();
+  }));
+  const std::string descriptor_path = fmt::format("/proc/self/fd/{}", file.get());
+  const std::string action = fmt::format("set {} of", name);
+  return check_call(setxattr(descriptor_path.c_str(), name.c_str(), value.data(), value.size(), 0),
+                    action, path);
+}
+
+/// The mode allows no more than the file's ACL, which may turn out to be unsupported.
+IoResult<> set_basic_attributes(const fs::path& path, const FileMetadata& file) {
+  mode_t mode = get_narrowed_mode(get_security(file));
   if (geteuid() == 0) {
     RANGEFS_RETURN_IF_ERROR(
         call_on_path("set the owner of", path, [&](int directory, const char* name) {
@@ -88,6 +106,11 @@ class TreeExporter {
       const auto entries = store_.list_directory(directories[index].first, 0, SIZE_MAX).value();
       for (const StoredEntry& entry : entries) {
         const fs::path entry_path = directories[index].second / entry.name;
+        if (index == 0 && entry.name == kQuotaManifestName) {
+          report_.add_problem(
+              fmt::format("{}: the export reserves that name", entry_path.native()));
+          continue;
+        }
         const auto type = export_entry(entry, entry_path);
         if (!type && type.error().kind == IoErrorKind::kNoSpace) RANGEFS_RETURN_IF_ERROR(type);
         if (!type) report_.add_problem(type.error().message);
@@ -106,6 +129,23 @@ class TreeExporter {
   }
 
  private:
+  /// A lost extended attribute or ACL is a problem in the report, and no error.
+  IoResult<> set_attributes(const fs::path& path, const FileMetadata& file) {
+    const auto set_attribute = [&](const std::string& name, std::string_view value) {
+      const IoResult<> result = set_extended_attribute(path, name, value);
+      if (!result) report_.add_problem(result.error().message);
+    };
+    // These need write permission, which the final mode may lack.
+    const ExtendedAttributes attributes = store_.get_extended_attributes(file.file_id).value();
+    for (const auto& [name, value] : attributes)
+      set_attribute(std::string{nfs::kUserXattrPrefix} + name, value);
+    RANGEFS_RETURN_IF_ERROR(set_basic_attributes(path, file));
+    const auto& [access_acl, default_acl] = file.acls;
+    if (access_acl) set_attribute(std::string{kAccessAclXattr}, access_acl.encode_xattr());
+    if (default_acl) set_attribute(std::string{kDefaultAclXattr}, default_acl.encode_xattr());
+    return {};
+  }
+
   IoResult<FileType> export_entry(const StoredEntry& entry, const fs::path& path) {
     const auto file = store_.get_metadata(entry.file_id);
     if (!file || entry.name.find('/') != std::string::npos) {
@@ -231,15 +271,23 @@ IoResult<> export_tree(const ExportOptions& options, TransferReport& report) {
   const UniqueFd directory{open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
   RANGEFS_RETURN_IF_ERROR(check_call(directory.get(), "open", path));
   RANGEFS_RETURN_IF_ERROR(check_call(fchmod(directory.get(), 0700), "set the mode of", path));
+  // The exported files must not inherit an ACL from above the output directory.
+  for (const std::string_view name : {kAccessAclXattr, kDefaultAclXattr}) {
+    if (fremovexattr(directory.get(), std::string{name}.c_str()) != 0 && errno != ENODATA &&
+        errno != ENOTSUP) {
+      return make_system_error(errno, "remove the ACLs of", path.native());
+    }
+  }
   // A tree imported from the root of a file system has its own lost+found. If the existing one is
   // not empty, it stays and the export reports the conflict.
   if (offline->store->lookup_name(*directory_id, "lost+found")) {
     unlinkat(directory.get(), "lost+found", AT_REMOVEDIR);
   }
+  RANGEFS_RETURN_IF_ERROR(export_quotas(*offline->store, *directory_id, path));
   RANGEFS_RETURN_IF_ERROR(
       TreeExporter(*offline->store, report).export_tree(*directory_id, fs::canonical(path)));
   if (const auto staleness = describe_staleness(options.data_directory)) {
-    report.print_note(*staleness);
+    report.add_problem(*staleness);
   }
   return check_call(syncfs(directory.get()), "sync", path);
 }

@@ -11,6 +11,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "backup/quota_manifest.h"
 #include "backup/source_permissions.h"
 #include "backup/store_access.h"
 #include "base/unique_fd.h"
@@ -71,7 +72,8 @@ IoResult<std::vector<std::string>> list_names(int directory, const std::string& 
 }
 
 void report_dropped_attributes(const SourceFile& source, TransferReport& report) {
-  const auto& [mode, dropped_attributes] = source.permissions;
+  const mode_t mode = source.permissions.mode;
+  const std::vector<std::string>& dropped_attributes = source.permissions.dropped_attributes;
   if (dropped_attributes.empty()) return;
   const mode_t source_mode = source.status.st_mode & ALLPERMS;
   report.add_problem(
@@ -86,7 +88,10 @@ MetadataUpdate make_metadata(const SourceFile& source) {
           .uid = source.status.st_uid,
           .gid = source.status.st_gid,
           .access_time = make_timestamp(source.status.st_atim),
-          .modify_time = make_timestamp(source.status.st_mtim)};
+          .modify_time = make_timestamp(source.status.st_mtim),
+          .access_acl = source.permissions.acls.access_acl,
+          .default_acl = source.permissions.acls.default_acl,
+          .extended_attributes = source.permissions.extended_attributes};
 }
 
 /// Equal for the links of one version of a file. An inode number alone may have been reused.
@@ -103,9 +108,10 @@ bool is_unchanged(const FileMetadata& file, const struct stat& status) {
          file.modify_time == make_timestamp(status.st_mtim);
 }
 
-bool has_same_permissions(const FileMetadata& file, const SourceFile& source) {
+bool has_same_permissions(const Store& store, const FileMetadata& file, const SourceFile& source) {
   return file.mode == source.permissions.mode && file.uid == source.status.st_uid &&
-         file.gid == source.status.st_gid;
+         file.gid == source.status.st_gid && file.acls == source.permissions.acls &&
+         store.get_extended_attributes(file.file_id) == source.permissions.extended_attributes;
 }
 
 class TreeImporter {
@@ -133,6 +139,10 @@ class TreeImporter {
     }
     find_imported_links(source.path, directory_id, 0);
     auto imported = import_directory(source, directory_id, 0);
+    // Last, because the files may exceed their quota.
+    if (imported) {
+      import_quotas(*store_, directory_id, source.path, options_.overwrites_files, report_);
+    }
     RANGEFS_RETURN_IF_ERROR(store_->write_checkpoint());
     return imported;
   }
@@ -170,9 +180,10 @@ class TreeImporter {
     event_condition_.notify_one();
   }
 
-  /// Namespace changes are never refused, so this also bounds their memory.
-  void wait_until_writable() {
-    store_->call_when_writable([this] { signal_event(is_writable_); });
+  /// `range` is that of a refused write. Namespace changes are never refused, so a call without one
+  /// bounds their memory.
+  void wait_until_writable(FileId file_id = 0, DataExtent range = {}) {
+    store_->queue_write(file_id, range, [this] { signal_event(is_writable_); });
     std::unique_lock lock{event_mutex_};
     event_condition_.wait(lock,
                           [&] { return has_store_failed_ || std::exchange(is_writable_, false); });
@@ -184,11 +195,12 @@ class TreeImporter {
     if (result) return std::move(*result);
     const StoreError error = result.error();
     is_store_unusable_ = error == StoreError::kNoSpace || error == StoreError::kIo;
-    const int error_number = error == StoreError::kNoSpace        ? ENOSPC
-                             : error == StoreError::kFileTooLarge ? EFBIG
-                             : error == StoreError::kTooManyLinks ? EMLINK
-                             : error == StoreError::kCrossVolume  ? EXDEV
-                                                                  : EIO;
+    const int error_number = error == StoreError::kNoSpace         ? ENOSPC
+                             : error == StoreError::kQuotaExceeded ? EDQUOT
+                             : error == StoreError::kFileTooLarge  ? EFBIG
+                             : error == StoreError::kTooManyLinks  ? EMLINK
+                             : error == StoreError::kCrossVolume   ? EXDEV
+                                                                   : EIO;
     return make_system_error(error_number, "store", path);
   }
 
@@ -238,6 +250,7 @@ class TreeImporter {
     RANGEFS_RETURN_IF_ERROR(names);
     remove_partial_file(directory_id);
     for (const std::string& name : *names) {
+      if (depth == 0 && name == kQuotaManifestName) continue;
       if (++entry_count_ % 1024 == 0) wait_until_writable();
       auto imported =
           import_entry({directory.get(), name, fs::path{source.path} / name}, directory_id, depth);
@@ -278,9 +291,10 @@ class TreeImporter {
         create_directory(directory_id, source.name, make_metadata(source), source.path);
     RANGEFS_RETURN_IF_ERROR(child_id);
     if (!options_.overwrites_files &&
-        !has_same_permissions(store_->get_metadata(*child_id).value(), source)) {
+        !has_same_permissions(*store_, store_->get_metadata(*child_id).value(), source)) {
       return make_io_error(IoErrorKind::kInvalid,
-                           "{} is left out: the store has another mode or owner for that "
+                           "{} is left out: the store has another mode or owner, or other ACLs or "
+                           "attributes, for that "
                            "directory; --overwrite replaces them",
                            source.path);
     }
@@ -311,7 +325,7 @@ class TreeImporter {
   /// A file of an earlier import can have other permissions, or have lost its last name since.
   bool may_link_to(FileId file_id, const SourceFile& source) {
     const auto file = store_->get_metadata(file_id);
-    return file && has_same_permissions(*file, source) &&
+    return file && has_same_permissions(*store_, *file, source) &&
            claim_stored_file(file_id, make_link_key(source.status));
   }
 
@@ -323,7 +337,7 @@ class TreeImporter {
       const FileMetadata existing = store_->get_metadata(*existing_id).value();
       const bool has_same_contents =
           is_unchanged(existing, status) && match_links(existing, status);
-      if (has_same_contents && has_same_permissions(existing, source)) {
+      if (has_same_contents && has_same_permissions(*store_, existing, source)) {
         report_.add_unchanged_file();
         return {};
       }
@@ -332,10 +346,10 @@ class TreeImporter {
                              source.path);
       }
       if (!options_.overwrites_files) {
-        return make_io_error(IoErrorKind::kInvalid, "{}: the store has {}; --overwrite replaces it",
-                             source.path,
-                             has_same_contents ? "another mode or owner for that file"
-                                               : "a different file of that name");
+        return make_io_error(
+            IoErrorKind::kInvalid, "{}: the store has {}; --overwrite replaces it", source.path,
+            has_same_contents ? "another mode or owner, or other ACLs or attributes, for that file"
+                              : "a different file of that name");
       }
       if (reclaimable_ids_.contains(*existing_id)) {
         return make_io_error(IoErrorKind::kInvalid,
@@ -433,7 +447,7 @@ class TreeImporter {
       StoreResult<LogPosition> written;
       while (!(written = store_->write_file(file_id, offset, data)) &&
              written.error() == StoreError::kWouldBlock) {
-        wait_until_writable();
+        wait_until_writable(file_id, {offset, data.size()});
       }
       return check_result(written, source.path).map([&](LogPosition) {
         report_.add_bytes(data.size());

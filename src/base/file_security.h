@@ -4,6 +4,8 @@
 
 #include <cstdint>
 
+#include "base/acl.h"
+
 namespace rangefs {
 
 inline constexpr uint32_t kExecuteBits = S_IXUSR | S_IXGRP | S_IXOTH;
@@ -13,19 +15,19 @@ struct FileSecurity {
   uint32_t mode = 0;
   uint32_t uid = 0;
   uint32_t gid = 0;
+  Acl acl;  ///< If there is one, it is extended, and decides instead of the mode.
 
   bool operator==(const FileSecurity&) const = default;
 };
 
-/// `file` is the store's metadata or the client's attributes.
-template <typename File>
-FileSecurity get_security(const File& file) {
-  return {file.mode, file.uid, file.gid};
+/// A mode that allows nothing that `file` denies, for a program that knows no ACLs.
+inline uint32_t get_narrowed_mode(const FileSecurity& file) {
+  return file.acl ? (file.mode & ~ACCESSPERMS) | file.acl.get_narrowed_mode(file.uid) : file.mode;
 }
 
 /// Whether every user may search this directory, so that a lookup in it needs no check.
 inline bool is_searchable_by_all(const FileSecurity& directory) {
-  return (directory.mode & kExecuteBits) == kExecuteBits;
+  return (get_narrowed_mode(directory) & kExecuteBits) == kExecuteBits;
 }
 
 }  // namespace rangefs

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include <array>
+#include <fstream>
 #include <unordered_map>
 
 #include "base/time.h"
@@ -94,6 +95,12 @@ std::string get_recent_process_name(pid_t process_id) {
     entry->second = text.substr(0, text.find('\n'));
   }
   return entry->second;
+}
+
+std::string read_boot_id() {
+  std::string boot_id;
+  std::ifstream{kBootIdPath} >> boot_id;
+  return boot_id;
 }
 
 }  // namespace rangefs

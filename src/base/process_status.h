@@ -34,4 +34,8 @@ std::optional<ProcessStatus> get_recent_process_status(pid_t thread_id);
 /// At most 15 bytes, and at most 0.1 s old. Empty if there is no such process.
 std::string get_recent_process_name(pid_t process_id);
 
+inline constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
+/// Distinguishes this run of the kernel from all others. Empty if it cannot be read.
+std::string read_boot_id();
+
 }  // namespace rangefs

@@ -70,6 +70,19 @@ rangefs_status report_current_exception() noexcept {
   }
 }
 
+char** pack_names(const std::vector<std::string>& names) {
+  size_t size = sizeof(char*);
+  for (const auto& name : names) size += sizeof(char*) + name.size() + 1;
+  auto* array = static_cast<char**>(operator new(size));
+  char* text = reinterpret_cast<char*>(array + names.size() + 1);
+  for (size_t index = 0; index < names.size(); ++index) {
+    array[index] = text;
+    text = std::copy_n(names[index].c_str(), names[index].size() + 1, text);
+  }
+  array[names.size()] = nullptr;
+  return array;
+}
+
 }  // namespace rangefs::c_api
 
 const char* rangefs_get_version() { return RANGEFS_VERSION; }

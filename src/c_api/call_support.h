@@ -66,6 +66,14 @@ rangefs_status run_call(const ProcessBound* object, const Function& function) no
   }
 }
 
+inline std::string_view convert_path(const char* path) {
+  require_argument(path != nullptr, "path is NULL");
+  return path;
+}
+
+/// One allocation: the NULL-terminated array, then the strings that it points to.
+char** pack_names(const std::vector<std::string>& names);
+
 inline client::Timeout convert_timeout(int64_t timeout_ns) {
   return timeout_ns < 0 ? client::kWaitForever : client::Timeout{timeout_ns};
 }

@@ -76,25 +76,6 @@ ClientOptions convert_options(const char* addresses, const rangefs_client_option
   return converted;
 }
 
-std::string_view convert_path(const char* path) {
-  require_argument(path != nullptr, "path is NULL");
-  return path;
-}
-
-/// One allocation: the NULL-terminated array, then the strings that it points to.
-char** pack_names(const std::vector<std::string>& names) {
-  size_t size = sizeof(char*);
-  for (const auto& name : names) size += sizeof(char*) + name.size() + 1;
-  auto* array = static_cast<char**>(operator new(size));
-  char* text = reinterpret_cast<char*>(array + names.size() + 1);
-  for (size_t index = 0; index < names.size(); ++index) {
-    array[index] = text;
-    text = std::copy_n(names[index].c_str(), names[index].size() + 1, text);
-  }
-  array[names.size()] = nullptr;
-  return array;
-}
-
 uint32_t get_type_bits(FileType type) {
   // Indexed by FileType, which starts at 1.
   static constexpr std::array<uint32_t, 8> kTypeBits{0,       S_IFREG, S_IFDIR,  S_IFBLK,

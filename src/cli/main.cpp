@@ -7,6 +7,7 @@
 
 #include "admin/admin_command.h"
 #include "cli/cluster_command.h"
+#include "cli/exit_notifier.h"
 #include "cli/group_command.h"
 #include "cli/serve_command.h"
 #include "cli/transfer_commands.h"
@@ -42,6 +43,7 @@ int main(int argc, char** argv) try {
   rangefs::add_group_command(app);
   rangefs::add_cluster_command(app);
   rangefs::add_transfer_commands(app);
+  rangefs::add_exit_notifier_command(app);
   CLI11_PARSE(app, argc, argv);
   if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
     throw std::system_error{errno, std::generic_category(), "cannot write standard output"};

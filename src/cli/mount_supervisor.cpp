@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 #include <fcntl.h>
-#include <spawn.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/mount.h>
@@ -15,6 +14,7 @@
 #include <fstream>
 
 #include "base/time.h"
+#include "cli/spawn_process.h"
 #include "mount/mountpoint.h"
 #include "net/error.h"
 #include "net/mount_key.h"
@@ -29,38 +29,6 @@ constexpr std::string_view kLogFileName = "mount.log";
 constexpr std::string_view kKeyFileName = "mount.key";
 constexpr std::chrono::milliseconds kPollInterval{100};
 constexpr std::chrono::milliseconds kMaxRestartDelay{10'000};
-
-/// Starts `program` in a new session, with its output appended to `log_file`. It inherits only
-/// `inherited_descriptor`, if that is not negative.
-NetResult<pid_t> spawn_process(const char* program, std::vector<std::string> arguments,
-                               const fs::path& log_file, int inherited_descriptor) {
-  std::vector<char*> pointers;
-  pointers.reserve(arguments.size() + 1);
-  for (std::string& argument : arguments) pointers.push_back(argument.data());
-  pointers.push_back(nullptr);
-
-  posix_spawn_file_actions_t actions;
-  posix_spawn_file_actions_init(&actions);
-  int first_closed = STDERR_FILENO + 1;
-  if (inherited_descriptor >= 0) {
-    posix_spawn_file_actions_adddup2(&actions, inherited_descriptor, first_closed++);
-  }
-  posix_spawn_file_actions_addclosefrom_np(&actions, first_closed);
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_file.c_str(),
-                                   O_WRONLY | O_CREAT | O_APPEND, 0600);
-  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  // The initial mask of the attributes is empty.
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
-  pid_t pid = -1;
-  const int error = posix_spawnp(&pid, program, &actions, &attributes, pointers.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&actions);
-  if (error != 0) return make_system_error(error, fmt::format("cannot run {}", arguments.front()));
-  return pid;
-}
 
 std::string read_from_offset(const fs::path& path, uintmax_t offset) {
   std::ifstream file(path);

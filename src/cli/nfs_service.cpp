@@ -5,23 +5,32 @@
 #include "base/check.h"
 
 namespace rangefs {
+namespace {
 
-tl::expected<std::unique_ptr<NfsService>, std::string> NfsService::start(
-    LogStore& store, NfsServerOptions nfs_options, TransportOptions transport_options) {
-  nfs_options.fill_random = [](std::span<uint8_t> output) {
+NfsServerOptions add_random_source(NfsServerOptions options) {
+  options.fill_random = [](std::span<uint8_t> output) {
     RANGEFS_CHECK(RAND_bytes(output.data(), output.size()) == 1);
   };
-  std::unique_ptr<NfsService> service(new NfsService(store, std::move(nfs_options)));
-  auto transport = Transport::start(std::move(transport_options), *service);
-  if (!transport) return tl::make_unexpected(transport.error().message);
-  service->transport_ = std::move(*transport);
-  return service;
+  return options;
 }
+
+}  // namespace
 
 NfsService::NfsService(LogStore& store, NfsServerOptions options)
     : store_(store),
       may_reply_(options.may_reply),
-      server_(store, std::move(options), BootClock::now()) {}
+      server_(store, add_random_source(std::move(options)), BootClock::now()) {}
+
+NetResult<void> NfsService::start_transport(TransportOptions options) {
+  return Transport::start(std::move(options), *this).map([this](auto transport) {
+    transport_ = std::move(transport);
+  });
+}
+
+NetResult<void> NfsService::promote_transport(std::unique_ptr<Transport> transport) {
+  transport_ = std::move(transport);
+  return transport_->promote(*this);
+}
 
 NfsService::~NfsService() {
   if (transport_) transport_->stop();

@@ -13,19 +13,20 @@ namespace rangefs {
 /// One server instance: the protocol core and its transport, over a store.
 class NfsService final : private RecordHandler {
  public:
-  /// `store` must outlive the service. Supplies `nfs_options.fill_random`.
-  static tl::expected<std::unique_ptr<NfsService>, std::string> start(
-      LogStore& store, NfsServerOptions nfs_options, TransportOptions transport_options);
+  /// `store` must outlive the service. Supplies `options.fill_random`.
+  NfsService(LogStore& store, NfsServerOptions options);
   /// Closes every connection and stops the store. Clients reclaim from the next instance.
   ~NfsService() override;
+
+  /// Call exactly one of these two. The second takes over a standby's connections.
+  NetResult<void> start_transport(TransportOptions options);
+  NetResult<void> promote_transport(std::unique_ptr<Transport> transport);
 
   NfsServer& get_server() { return server_; }
   LogStore& get_store() { return store_; }
   [[nodiscard]] const Transport& get_transport() const { return *transport_; }
 
  private:
-  NfsService(LogStore& store, NfsServerOptions options);
-
   void handle_record(const std::shared_ptr<Connection>& connection, std::string_view record,
                      TimePoint now) override;
   void handle_disconnect(const std::shared_ptr<Connection>& connection) override;

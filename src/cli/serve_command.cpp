@@ -13,6 +13,7 @@
 #include "cli/server_daemon.h"
 #include "heap/heap_reserve.h"
 #include "net/socket.h"
+#include "storage/state_memory.h"
 
 namespace rangefs {
 namespace {
@@ -86,6 +87,7 @@ tl::expected<void, std::string> run_server(const ServeConfigParser& parser) {
   log_sink = make_queued_log_sink();
   log_sink->set_pattern(kLogPattern);
 
+  map_huge_heap(estimate_state_memory(config->data_directory));
   const std::jthread heap_reserve_thread = start_heap_reserve_thread();
   ServerDaemon daemon(std::move(*config), [&parser] { return parser.load_config(); });
   if (auto started = daemon.start(); !started) return started;

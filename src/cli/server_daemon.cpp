@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <cstdlib>
+#include <future>
 
 #include "backup/backup_service.h"
 #include "backup/snapshot_service.h"
@@ -46,11 +47,13 @@ ServerDaemon::ServerDaemon(ServeConfig config, AccessService::ConfigLoader load_
 
 ServerDaemon::~ServerDaemon() {
   take_mount();
-  if (node_) node_->stop();
+  node_ ? node_->stop() : trim_reclaim_bounds();
   standby_listener_.reset();
   store_monitor_.detach_admin();
   if (admin_) admin_->stop();
   stop_service();
+  if (host_witness_) host_witness_->remove_if_unused(store_ ? store_->get_durable_position() : 0);
+  shared_rules_.reset();
   volumes_.reset();
 }
 
@@ -77,33 +80,39 @@ tl::expected<void, std::string> ServerDaemon::start_single_server() {
   if (!store) return tl::make_unexpected(store.error().message);
   store_ = std::move(*store);
   complete_membership_end(config_.data_directory, *store_);
+  host_witness_ = HostWitnessFile::open_file(
+      config_.data_directory,
+      std::ranges::any_of(config_.transport.listen_endpoints, &Endpoint::is_unix));
   RANGEFS_RETURN_IF_ERROR(start_admin());
   RANGEFS_RETURN_IF_ERROR(start_service(*store_, {}));
   return start_mount({format_endpoint(config_.get_mount_endpoint())});
 }
 
 tl::expected<void, std::string> ServerDaemon::start_group_member() {
-  auto node =
-      ReplicaNode::start({config_.group_config, config_.node_name, config_.data_directory,
-                          config_.store, config_.store_id_file},
-                         {.start_service = std::bind_front(&ServerDaemon::start_service, this),
-                          .stop_service =
-                              [this] {
-                                stop_service();
-                                delay_standby_listener();
-                              },
-                          .is_service_ready = [this] { return is_service_ready(); },
-                          .on_primary_lost = [this] { delay_standby_listener(); },
-                          .on_failure = exit_after_failure});
+  auto node = ReplicaNode::start(
+      {config_.group_config, config_.node_name, config_.data_directory, config_.store,
+       config_.store_id_file},
+      {.start_service = std::bind_front(&ServerDaemon::start_service, this),
+       .prepare_handover = [this] { trim_reclaim_bounds(); },
+       .finish_handover = [this] { service_->get_server().record_leased_directories(); },
+       .stop_service =
+           [this] {
+             stop_service();
+             standby_listener_->resume_listening();
+           },
+       .is_service_ready = [this] { return is_service_ready(); },
+       .on_failure = exit_after_failure});
   if (!node) return tl::make_unexpected(node.error());
   node_ = std::move(*node);
+  // A successor on another host would lack new entries. Those of a former single server remain.
+  host_witness_ = HostWitnessFile::open_file(config_.data_directory, /*accepts_entries=*/false);
+  exit_notifier_.emplace(node_->get_exit_watch());
   RANGEFS_RETURN_IF_ERROR(start_admin());
   add_replication_admin(*admin_, *node_);
   config_.transport.on_send = [this](size_t byte_count) { node_->record_reply(byte_count); };
   config_.transport.list_members = [this] { return node_->get_member_list(); };
   config_.transport.mount_key.emplace(derive_mount_secret(node_->get_config().secret));
-  standby_listener_ = std::make_unique<StandbyListener>(config_.transport);
-  delay_standby_listener();
+  config_.transport.member_name = config_.node_name;
 
   // The mount shows the whole namespace, so it starts at the root group.
   const GroupConfig& group = node_->get_config();
@@ -124,6 +133,11 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
     };
   }
   volumes_ = std::make_unique<VolumeService>(std::move(volume_options));
+  config_.transport.exchange_drains = [this](const ExchangeArgs& args) {
+    return volumes_->get_drains().serve_exchange(args);
+  };
+  standby_listener_ = std::make_unique<StandbyListener>(
+      config_.transport, [this] { return node_->is_group_serving(); });
   admin_->add_health_source([this](Health& health) {
     for (const std::string& path : volumes_->list_lost_volumes()) {
       health.problems.push_back(
@@ -151,6 +165,7 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
                                 {config_.node_name, !config_.mountpoint.empty(), is_primary})
         .and_then([this](ClusterMountKeys keys) -> EtcdClient::Result<void> {
           access_->get_control()->set_mount_hosts(std::move(keys.hosts));
+          volumes_->get_drains().set_keys(std::move(keys.keys_by_group));
           if (config_.mountpoint.empty()) return {};
           return MountSupervisor::write_server_keys(config_.data_directory, keys.server_keys);
         });
@@ -242,20 +257,48 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
   NfsServerOptions options = config_.nfs;
   options.may_reply = may_reply;
   options.observer = &admin_->get_observer();
-  if (standby_listener_) standby_listener_->suspend_listening();
-  auto service = NfsService::start(store, std::move(options), config_.transport);
-  if (!service) return tl::make_unexpected(service.error());
-  admin_->attach_server((*service)->get_server(), store, std::move(may_reply));
+  if (host_witness_) options.host_witness = &host_witness_->get_witness();
+  auto service = std::make_unique<NfsService>(store, std::move(options));
+  // First, because `may_reply` needs the volume map, and waiting clients are notified at once.
+  if (volumes_) volumes_->attach_server(service->get_server(), store);
+  const NetResult<void> started =
+      standby_listener_ ? standby_listener_->take_transport().and_then(
+                              std::bind_front(&NfsService::promote_transport, service.get()))
+                        : service->start_transport(config_.transport);
+  if (!started) {
+    if (volumes_) volumes_->detach_server();
+    return tl::make_unexpected(started.error().message);
+  }
+  admin_->attach_server(service->get_server(), store, std::move(may_reply));
   serving_slot_.attach_store(store, has_lease);
-  if (volumes_) volumes_->attach_server((*service)->get_server(), store);
-  announce_endpoints((*service)->get_transport(), *access_->get_control()->get_policy());
+  announce_endpoints(service->get_transport(), *access_->get_control()->get_policy());
   const std::lock_guard lock(service_mutex_);
-  service_ = std::move(*service);
+  service_ = std::move(service);
   return {};
 }
 
 bool ServerDaemon::is_service_ready() const {
   return shared_rules_->are_rules_known() && volumes_->is_map_applied();
+}
+
+void ServerDaemon::trim_reclaim_bounds() {
+  // The wider bounds are correct too, so neither a slow log nor a file that is locked during a
+  // stalled read must delay the stop.
+  constexpr std::chrono::milliseconds kCommitTimeout{200};
+  constexpr std::chrono::seconds kTrimTimeout{1};
+  const std::lock_guard trim_lock(trim_mutex_);
+  if (trim_task_.valid() && trim_task_.wait_for(Duration{}) != std::future_status::ready) return;
+  trim_task_ = std::async(std::launch::async, [this, kCommitTimeout] {
+    const auto is_durable = std::make_shared<std::promise<void>>();
+    const std::future<void> future = is_durable->get_future();
+    {
+      const std::lock_guard lock(service_mutex_);
+      if (!service_) return;
+      service_->get_server().trim_reclaim_bounds([is_durable] { is_durable->set_value(); });
+    }
+    future.wait_for(kCommitTimeout);
+  });
+  trim_task_.wait_for(kTrimTimeout);
 }
 
 void ServerDaemon::stop_service() {
@@ -264,11 +307,6 @@ void ServerDaemon::stop_service() {
   if (volumes_) volumes_->detach_server();
   const std::lock_guard lock(service_mutex_);
   service_.reset();
-}
-
-// A failover takes one lease, and clients find the new primary within half of another.
-void ServerDaemon::delay_standby_listener() {
-  standby_listener_->resume_listening(node_->get_config().timing.lease * 3 / 2);
 }
 
 IoResult<std::shared_ptr<StoreSlot::Reference>> ServerDaemon::acquire_current_store() {
@@ -312,9 +350,9 @@ std::optional<std::string> ServerDaemon::check_health() {
   const std::lock_guard lock(service_mutex_);
   if (!service_) return std::nullopt;
   const LogStore& store = service_->get_store();
-  if (!store.get_statistics().is_out_of_space && store.get_space_usage().available_bytes > 0)
-    return std::nullopt;
-  return "the disk of the data directory is full: writes are refused";
+  if (store.get_space_usage().available_bytes > 0) return std::nullopt;
+  return fmt::format("the disk of the data directory is full: writes are refused{}",
+                     store.get_statistics().is_out_of_space ? "" : ", other than overwrites");
 }
 
 }  // namespace rangefs

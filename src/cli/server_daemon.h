@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <future>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -9,6 +10,8 @@
 
 #include "admin/admin_service.h"
 #include "cli/access_service.h"
+#include "cli/exit_notifier.h"
+#include "cli/host_witness_file.h"
 #include "cli/mount_supervisor.h"
 #include "cli/nfs_service.h"
 #include "cli/serve_config.h"
@@ -48,8 +51,8 @@ class ServerDaemon {
   tl::expected<void, std::string> start_service(LogStore& store, std::function<bool()> may_reply);
   /// Only for a group member.
   [[nodiscard]] bool is_service_ready() const;
+  void trim_reclaim_bounds();
   void stop_service();
-  void delay_standby_listener();
   IoResult<std::shared_ptr<StoreSlot::Reference>> acquire_current_store();
   std::vector<MetricSample> collect_metrics();
   std::optional<std::string> check_health();
@@ -57,9 +60,11 @@ class ServerDaemon {
   ServeConfig config_;
   const AccessService::ConfigLoader load_config_;
   StoreMonitor store_monitor_;
+  std::unique_ptr<HostWitnessFile> host_witness_;  ///< Can be null.
   std::unique_ptr<LogStore> store_;  ///< Null in a group, where `node_` owns the store.
   std::unique_ptr<StandbyListener> standby_listener_;
   std::unique_ptr<ReplicaNode> node_;
+  std::optional<ExitNotifier> exit_notifier_;
   StoreSlot serving_slot_;
   std::unique_ptr<AdminService> admin_;
   std::unique_ptr<AccessService> access_;
@@ -72,6 +77,8 @@ class ServerDaemon {
   std::optional<TimePoint> unavailability_start_time_;  ///< For `poll_readiness`.
   SavedRules saved_rules_;                              ///< As they were at the start.
   std::unique_ptr<SharedRules> shared_rules_;           ///< Null for a single server.
+  std::mutex trim_mutex_;
+  std::future<void> trim_task_;  ///< Last, so that it ends before what it uses.
 };
 
 }  // namespace rangefs

@@ -90,8 +90,35 @@ IoResult<> run_check(const Arguments& arguments, TransferReport& report) {
   return check_store(arguments.data_directory, !arguments.skips_data, report);
 }
 
+void add_schedule_commands(CLI::App& app) {
+  const auto arguments = std::make_shared<AdminJson>(AdminJson::object());
+  const auto build_arguments = [arguments] { return *arguments; };
+  const auto add_option = [&](CLI::App* command, const char* name, const char* key,
+                              const char* description) {
+    return command->add_option_function<std::string>(
+        name, [arguments, key](const std::string& value) { (*arguments)[key] = value; },
+        description);
+  };
+  CLI::App* command = add_admin_subcommand(app, "set-snapshot-schedule",
+                                           "Take a snapshot in each interval, and keep the newest",
+                                           build_arguments);
+  add_option(command, "NAME", "name", "The prefix of the snapshots' names")->required();
+  add_option(command, "--every", "every", "The interval, such as 15m, 1h or 7d")->required();
+  add_option(command, "--keep", "keep", "The number of snapshots to keep")->required();
+  add_option(command, "--at", "at", "HH:MM in UTC at which an interval starts; default: 00:00");
+  command = add_admin_subcommand(app, "remove-snapshot-schedule",
+                                 "End a schedule, and keep its snapshots", build_arguments);
+  add_option(command, "NAME", "name", "The schedule")->required();
+}
+
 void add_snapshot_commands(CLI::App& app) {
-  add_admin_subcommand(app, "snapshots", "List the named snapshots");
+  const auto has_space = std::make_shared<bool>();
+  add_admin_subcommand(app, "snapshots", "List the named snapshots and their schedules",
+                       [has_space] {
+                         return AdminJson{{"space", *has_space}};
+                       })
+      ->add_flag("--space", *has_space, "Measure the space that each holds; reads all histories");
+  add_schedule_commands(app);
   const auto name = std::make_shared<std::string>();
   const auto build_arguments = [name] { return AdminJson{{"name", *name}}; };
   add_admin_subcommand(app, "create-snapshot",
@@ -102,6 +129,14 @@ void add_snapshot_commands(CLI::App& app) {
                        build_arguments)
       ->add_option("NAME", *name, "The snapshot")
       ->required();
+  const auto until = std::make_shared<std::string>();
+  CLI::App* retention = add_admin_subcommand(
+      app, "retain-snapshot",
+      "Refuse the deletion of a snapshot until a date; this cannot be undone", [name, until] {
+        return AdminJson{{"name", *name}, {"until", *until}};
+      });
+  retention->add_option("NAME", *name, "The snapshot")->required();
+  retention->add_option("--until", *until, "The last day, such as 2034-12-31, in UTC")->required();
   const auto path = std::make_shared<std::string>();
   add_admin_subcommand(app, "accept-partial-restore",
                        "Let clients use the files of an interrupted restore as they are",

@@ -10,6 +10,7 @@
 #include "client/core/namespace_requests.h"
 #include "client/core/open_request.h"
 #include "client/core/suspension.h"
+#include "client/core/xattr_requests.h"
 #include "client/driver/deadlock_detector.h"
 #include "client/driver/default_mode.h"
 #include "client/driver/open_file.h"
@@ -147,16 +148,14 @@ void start_open(Driver& driver, TimePoint now, RequestId id, Result<Location> ta
 /// Sets the mode of a creating open, or else an error in `target`.
 void resolve_creation_mode(Target& target, OpenOptions& options) {
   if (options.creation == Creation::kOpenExisting) return;
-  if (const Result<uint32_t> mode = resolve_mode(options.mode, FileType::kRegular)) {
-    options.mode = *mode;
-  } else {
-    target.location = tl::make_unexpected(mode.error());
+  if (const Result<void> resolved = resolve_mode(FileType::kRegular, options.mode, options.umask);
+      !resolved) {
+    target.location = tl::make_unexpected(resolved.error());
   }
 }
 
 Result<NodeSpecification> resolve_node_mode(NodeSpecification specification) {
-  return resolve_mode(specification.mode, specification.type).map([&](uint32_t mode) {
-    specification.mode = mode;
+  return resolve_mode(specification.type, specification.mode, specification.umask).map([&] {
     return std::move(specification);
   });
 }
@@ -339,6 +338,73 @@ void Client::set_attributes_async(const Handle& handle, const AttributeChanges& 
   });
 }
 
+Result<Attributes> Client::set_path_attributes(std::string_view path,
+                                               const AttributeChanges& changes,
+                                               const Caller& caller) {
+  const FenceStamp stamp = get_fence_stamp(*driver_);
+  return resolve_path(path, caller).and_then([&](const Node& node) {
+    return call_on_entry<Attributes>(*driver_, node.handle, path, [&](CoreState& core, auto done) {
+      client::set_attributes(core, node.handle, changes, caller, std::move(done), stamp);
+    });
+  });
+}
+
+Result<std::string> Client::get_extended_attribute(const Handle& handle, std::string_view name,
+                                                   const Caller& caller) {
+  return call_on_entry<std::string>(*driver_, handle, name, [&](CoreState& core, auto done) {
+    client::get_extended_attribute(core, handle, name, caller, std::move(done));
+  });
+}
+
+void Client::get_extended_attribute_async(const Handle& handle, std::string_view name,
+                                          const Caller& caller, Callback<std::string> callback) {
+  start_on_handle(*driver_, handle, std::move(callback), [&](CoreState& core, auto done) {
+    client::get_extended_attribute(core, handle, name, caller, std::move(done));
+  });
+}
+
+Result<std::vector<std::string>> Client::list_extended_attributes(const Handle& handle,
+                                                                  const Caller& caller) {
+  return call_on_handle<std::vector<std::string>>(
+      *driver_, handle, [&](CoreState& core, auto done) {
+        client::list_extended_attributes(core, handle, caller, std::move(done));
+      });
+}
+
+void Client::list_extended_attributes_async(const Handle& handle, const Caller& caller,
+                                            Callback<std::vector<std::string>> callback) {
+  start_on_handle(*driver_, handle, std::move(callback), [&](CoreState& core, auto done) {
+    client::list_extended_attributes(core, handle, caller, std::move(done));
+  });
+}
+
+Result<void> Client::change_extended_attribute(const Handle& handle,
+                                               const ExtendedAttributeChange& change,
+                                               const Caller& caller) {
+  return call_on_entry<void>(*driver_, handle, change.name, [&](CoreState& core, auto done) {
+    client::change_extended_attribute(core, handle, change, caller, std::move(done));
+  });
+}
+
+Result<void> Client::change_path_extended_attribute(std::string_view path,
+                                                    const ExtendedAttributeChange& change,
+                                                    const Caller& caller) {
+  const FenceStamp stamp = get_fence_stamp(*driver_);
+  return resolve_path(path, caller).and_then([&](const Node& node) {
+    return call_on_entry<void>(*driver_, node.handle, path, [&](CoreState& core, auto done) {
+      client::change_extended_attribute(core, node.handle, change, caller, std::move(done), stamp);
+    });
+  });
+}
+
+void Client::change_extended_attribute_async(const Handle& handle,
+                                             const ExtendedAttributeChange& change,
+                                             const Caller& caller, Callback<void> callback) {
+  start_on_handle(*driver_, handle, std::move(callback), [&](CoreState& core, auto done) {
+    client::change_extended_attribute(core, handle, change, caller, std::move(done));
+  });
+}
+
 Result<void> Client::check_access(const Handle& handle, int mask, const Caller& caller) {
   return call_on_handle<void>(*driver_, handle, [&](CoreState& core, auto done) {
     client::check_access(core, handle, mask, caller, std::move(done));
@@ -494,6 +560,13 @@ void Client::lookup_and_lease_async(const Handle& directory, std::string_view pa
                                    .caller = caller,
                                    .attempt = attempt,
                                    .callback = std::move(done)});
+  });
+}
+
+void Client::lease_entries_async(const Handle& directory, std::vector<std::string> names,
+                                 const Caller& caller, Callback<LeasedEntries> callback) {
+  start_on_handle(*driver_, directory, std::move(callback), [&](CoreState& core, auto done) {
+    lease_entries(core, directory, std::move(names), caller, std::move(done));
   });
 }
 

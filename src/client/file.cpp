@@ -1,5 +1,6 @@
 #include "client/core/change_requests.h"
 #include "client/core/combined_calls.h"
+#include "client/core/copy_request.h"
 #include "client/core/namespace_requests.h"
 #include "client/core/sparse_requests.h"
 #include "client/data/read_requests.h"
@@ -311,6 +312,15 @@ void File::deallocate_async(Range range, Callback<void> callback) const {
   call_async(open_file_, std::move(callback), bind_request(open_file_, deallocate_range, range));
 }
 
+void File::copy_async(const File& source, Range source_range, uint64_t offset,
+                      std::function<bool()> may_send, Callback<uint64_t> callback) const {
+  const bool is_same_client =
+      open_file_ && source.open_file_ && source.open_file_->driver == open_file_->driver;
+  const CopySource copy_source{is_same_client ? source.open_file_->open : nullptr, source_range};
+  call_async(open_file_, std::move(callback),
+             bind_request(open_file_, copy_range, copy_source, offset, std::move(may_send)));
+}
+
 Result<uint64_t> File::find_data(uint64_t offset) const {
   return call_blocking<uint64_t>(
       open_file_, bind_request(open_file_, find_content, nfs::DataContent::kData, offset));
@@ -348,6 +358,16 @@ uint64_t File::get_delegation_serial() const {
 std::optional<uint64_t> File::get_change_notice_count() const {
   if (!open_file_ || !open_file_->open->file->change_notices.is_supported) return std::nullopt;
   return open_file_->open->file->change_notices.count;
+}
+
+std::optional<uint64_t> File::get_change_lease_serial() const {
+  if (!open_file_) return std::nullopt;
+  const FileState& file = *open_file_->open->file;
+  // In this order: a reply's flags are counted before it renews the lease.
+  if (!file.change_notices.has_leases || BootClock::now() >= file.lease.get_deadline()) {
+    return std::nullopt;
+  }
+  return file.change_notices.get_lease_serial();
 }
 
 bool File::has_locks() const {

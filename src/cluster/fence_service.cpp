@@ -8,7 +8,9 @@
 
 namespace rangefs {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GroupFences, version, fence_ids, applied_versions)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LeaseNotice, id, mount_ids)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroupFences, version, fence_ids, applied_versions,
+                                                lease_notices, applied_notice_ids)
 
 namespace {
 
@@ -24,42 +26,55 @@ ClusterResult<FenceTable> decode_table(const EtcdClient::Entry& entry) try {
   return tl::make_unexpected(error.what());
 }
 
+/// The version of the fences of `owner` that `group` has stored, or 0.
+uint64_t get_applied_version(const FenceTable& table, const std::string& group,
+                             const std::string& owner) {
+  if (!table.contains(group)) return 0;
+  const auto& versions = table.at(group).applied_versions;
+  return versions.contains(owner) ? versions.at(owner) : 0;
+}
+
 }  // namespace
 
 FenceService::FenceService(const GroupConfig& group, std::function<bool()> has_lease)
     : group_(group.name),
       root_group_(group.root_group),
       has_lease_(std::move(has_lease)),
+      drains_(group_, root_group_, MountKey{derive_mount_secret(group.secret)}, has_lease_),
       etcd_(group.etcd, kEtcdTimeout),
+      maps_(group.etcd, group.root_group),
       thread_(start_periodic_thread([this] { return update_fences(); })) {}
 
 void FenceService::attach_server(NfsServer& server, Store& store) {
   const std::scoped_lock lock{mutex_};
   server_ = &server;
   store_ = &store;
+  drains_.attach_server(server, store);
 }
 
 void FenceService::detach_server() {
   const std::scoped_lock lock{mutex_};
   server_ = nullptr;
   store_ = nullptr;
-  peer_groups_.clear();
+  peers_.reset();
   imports_.clear();
+  drains_.detach_server();
 }
 
-void FenceService::apply_map(const VolumeMap& map) {
+LogPosition FenceService::apply_map(const VolumeMap& map) {
   const std::scoped_lock lock{mutex_};
-  if (server_ == nullptr) return;
-  peer_groups_ = {root_group_};
-  for (const VolumeEntry& volume : map.volumes) {
-    if (volume.state >= VolumeState::kLinking) peer_groups_.insert(volume.group);
-  }
-  peer_groups_.erase(group_);
-  server_->set_has_peer_groups(!peer_groups_.empty());
+  if (server_ == nullptr) return 0;
+  if (!peers_) peers_.emplace(*store_, group_, root_group_);
+  peers_->apply_map(map);
+  std::map<std::string, std::vector<std::string>> addresses;
+  for (const auto& [name, group] : map.groups) addresses[name] = group.nfs_addresses;
+  drains_.set_addresses(std::move(addresses));
+  server_->set_has_peer_groups(has_peer_groups());
+  return peers_->get_last_position();
 }
 
 Duration FenceService::update_fences() {
-  if (const std::scoped_lock lock{mutex_}; peer_groups_.empty()) return kPollInterval;
+  if (const std::scoped_lock lock{mutex_}; !has_peer_groups()) return kPollInterval;
   const ClusterResult<bool> is_pending = update_table();
   if (!std::exchange(has_failed_, !is_pending) && !is_pending) {
     spdlog::warn("the fences of kernel clients were not exchanged: {}", is_pending.error());
@@ -75,18 +90,56 @@ ClusterResult<bool> FenceService::update_table() {
   // After the read, so that a replaced primary cannot overwrite its successor's entry.
   if (!has_lease_()) return false;
   FenceTable table = *previous;
+  confirm_notices(table);
   const bool is_pending = exchange_fences(table);
   if (table == *previous) return is_pending;
   // The next update repeats this one if another group has changed the table.
   return etcd_.compare_and_swap(key, *entry, nlohmann::json(table).dump())
-      .map([](const EtcdClient::Entry&) { return true; });
+      .map([](const EtcdClient::Entry& /*written*/) { return true; });
+}
+
+void FenceService::confirm_notices(const FenceTable& table) {
+  if (!table.contains(group_) || table.at(group_).lease_notices.empty()) return;
+  // A mount can use a group that the applied map lacks.
+  const auto map = maps_.read_map();
+  if (!map) return;
+  const std::scoped_lock lock{mutex_};
+  if (!peers_) return;
+  std::set<std::string> groups = peers_->list_groups();
+  for (const VolumeEntry& volume : map->volumes) {
+    if (volume.state >= VolumeState::kLinking && volume.group != group_)
+      groups.insert(volume.group);
+  }
+  for (const LeaseNotice& notice : table.at(group_).lease_notices) {
+    if (std::ranges::all_of(groups, [&](const std::string& group) {
+          return table.contains(group) && table.at(group).applied_notice_ids.contains(notice.id);
+        })) {
+      server_->confirm_lease_notice(notice.id);
+    }
+  }
+}
+
+void FenceService::exchange_notices(FenceTable& table) {
+  GroupFences& own = table[group_];
+  std::set<uint64_t> applied_ids;
+  for (const auto& [group, other] : table) {
+    if (group == group_) continue;
+    for (const LeaseNotice& notice : other.lease_notices) {
+      if (!own.applied_notice_ids.contains(notice.id)) server_->apply_lease_notice(notice);
+      applied_ids.insert(notice.id);
+    }
+  }
+  // Removing an ID is not worth a write to etcd.
+  if (!std::ranges::includes(own.applied_notice_ids, applied_ids)) {
+    own.applied_notice_ids = std::move(applied_ids);
+  }
+  own.lease_notices = server_->list_lease_notices();
 }
 
 bool FenceService::exchange_fences(FenceTable& table) {
   const std::scoped_lock lock{mutex_};
-  if (peer_groups_.empty()) return false;
+  if (!has_peer_groups()) return false;
   GroupFences& own = table[group_];
-  std::vector<uint64_t> confirmed_versions;
   bool is_import_pending = false;
   for (const auto& [group, other] : table) {
     if (group == group_) continue;
@@ -100,15 +153,21 @@ bool FenceService::exchange_fences(FenceTable& table) {
     } else {
       is_import_pending = true;
     }
-    if (!peer_groups_.contains(group)) continue;
-    const auto applied = other.applied_versions.find(group_);
-    confirmed_versions.push_back(applied == other.applied_versions.end() ? 0 : applied->second);
+    peers_->record_fence_exchange(group);
+  }
+  const std::set<std::string> exchanging_groups = peers_->list_exchanging_groups();
+  std::vector<uint64_t> confirmed_versions;
+  confirmed_versions.reserve(exchanging_groups.size());
+  for (const std::string& group : exchanging_groups) {
+    confirmed_versions.push_back(get_applied_version(table, group, group_));
   }
   server_->confirm_fences(confirmed_versions);
   FenceList fences = server_->get_own_fences();
   own.version = fences.version;
   own.fence_ids = std::move(fences.fence_ids);
-  return is_import_pending || !fences.is_confirmed;
+  drains_.add_peer_groups(exchanging_groups);
+  exchange_notices(table);
+  return is_import_pending || !fences.is_confirmed || !own.lease_notices.empty();
 }
 
 }  // namespace rangefs

@@ -4,27 +4,19 @@
 #include <set>
 #include <thread>
 
-#include "cluster/volume_map.h"
+#include "cluster/drain_exchange.h"
+#include "cluster/fence_table.h"
+#include "cluster/peer_groups.h"
 #include "replication/transport/group_config.h"
 #include "state/nfs_server.h"
 
 namespace rangefs {
 
-struct GroupFences {
-  uint64_t version = 0;
-  std::vector<uint64_t> fence_ids;
-  /// By group: the version of its fences that this group has stored durably.
-  std::map<std::string, uint64_t> applied_versions;
-  bool operator==(const GroupFences&) const = default;
-};
-
-/// By group. One that is absent runs a release without fences, so nobody waits for it.
-using FenceTable = std::map<std::string, GroupFences>;
-
 /// Carries the fences of Linux kernel clients (state/linux_compat/fences.h) from the group that
 /// owns them to all others, and the confirmations back, on its own thread. They pass through one
 /// FenceTable in etcd, which only primaries change, and which they restore from their stores.
-/// Thread-safe.
+/// The same table carries the notices of state/session/change_leases.h, and shows which groups take
+/// part in the DrainExchange. Thread-safe.
 class FenceService {
  public:
   /// `has_lease` runs on the service's thread, and tells whether this member may act as primary.
@@ -34,7 +26,9 @@ class FenceService {
   void attach_server(NfsServer& server, Store& store);
   void detach_server();
   /// Takes the peer groups from `map`. The attached server must not serve before the first call.
-  void apply_map(const VolumeMap& map);
+  /// Returns the position that must be durable for a later primary to know them without etcd.
+  LogPosition apply_map(const VolumeMap& map);
+  DrainExchange& get_drains() { return drains_; }
 
  private:
   struct Import {
@@ -49,20 +43,26 @@ class FenceService {
   /// Applies the other groups' entries to the server, and updates this group's. Returns as
   /// `update_table`.
   bool exchange_fences(FenceTable& table);
+  /// Applies the other groups' notices, and updates this group's entry. Requires `mutex_`.
+  void exchange_notices(FenceTable& table);
+  void confirm_notices(const FenceTable& table);
+  /// Requires `mutex_`.
+  [[nodiscard]] bool has_peer_groups() const { return peers_ && !peers_->list_groups().empty(); }
 
   const std::string group_;
   const std::string root_group_;
   const std::function<bool()> has_lease_;
+  DrainExchange drains_;
 
   std::mutex mutex_;
   NfsServer* server_ = nullptr;
   Store* store_ = nullptr;
-  /// The other groups in which a client can change files. Empty while no server is attached.
-  std::set<std::string> peer_groups_;
+  std::optional<PeerGroups> peers_;        ///< From the first `apply_map` for the attached server.
   std::map<std::string, Import> imports_;  ///< By group, into the attached server.
 
   // Used by the thread.
   EtcdClient etcd_;
+  VolumeMapClient maps_;
   bool has_failed_ = false;
   std::jthread thread_;
 };

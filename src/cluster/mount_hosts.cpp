@@ -9,10 +9,11 @@ namespace {
 
 struct GroupMounts {
   std::string public_key;
-  std::map<std::string, std::vector<std::string>> addresses;  ///< By member with a mount.
+  std::map<std::string, std::vector<std::string>> addresses;        ///< By member with a mount.
+  std::map<std::string, std::vector<std::string>> other_addresses;  ///< By member without one.
   bool operator==(const GroupMounts&) const = default;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GroupMounts, public_key, addresses)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroupMounts, public_key, addresses, other_addresses)
 
 using MountsByGroup = std::map<std::string, GroupMounts>;
 
@@ -25,14 +26,18 @@ EtcdClient::Result<MountsByGroup> decode_mounts(const EtcdClient::Entry& entry) 
 ClusterMountKeys collect_keys(const MountsByGroup& groups) {
   ClusterMountKeys keys;
   for (const auto& [group_name, mounts] : groups) {
-    if (!mounts.public_key.empty()) keys.server_keys.push_back(mounts.public_key);
+    if (mounts.public_key.empty()) continue;
+    keys.server_keys.push_back(keys.keys_by_group[group_name] = mounts.public_key);
     if (!mounts.addresses.empty()) keys.hosts.public_keys.push_back(mounts.public_key);
-    for (const auto& [member_name, addresses] : mounts.addresses) {
-      for (const std::string& text : addresses) {
-        if (const auto address = IpNetwork::parse(text)) keys.hosts.addresses.push_back(*address);
+    for (const auto* members : {&mounts.addresses, &mounts.other_addresses}) {
+      for (const auto& [member_name, addresses] : *members) {
+        for (const std::string& text : addresses) {
+          if (const auto address = IpNetwork::parse(text)) keys.hosts.addresses.push_back(*address);
+        }
       }
     }
   }
+  keys.hosts.group_keys = keys.server_keys;
   return keys;
 }
 
@@ -53,10 +58,12 @@ EtcdClient::Result<ClusterMountKeys> exchange_mount_hosts(EtcdClient& etcd,
       role.is_primary || (own.addresses.empty() && (role.has_mount || own.public_key.empty()));
   if (own.public_key != public_key && may_replace_key) own = {.public_key = public_key};
   own.addresses.erase(role.member_name);
-  if (role.has_mount && own.public_key == public_key) {
+  own.other_addresses.erase(role.member_name);
+  if (own.public_key == public_key) {
     auto addresses = list_interface_addresses();
     if (!addresses) return tl::make_unexpected(addresses.error().message);
-    own.addresses[role.member_name] = std::move(*addresses);
+    (role.has_mount ? own.addresses : own.other_addresses)[role.member_name] =
+        std::move(*addresses);
   }
   if (own == published) return collect_keys(*groups);
   return etcd.compare_and_swap(key, *entry, nlohmann::json(*groups).dump())

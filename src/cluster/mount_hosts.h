@@ -1,7 +1,7 @@
 #pragma once
 
-// Tells every server of a cluster each group's public key and the addresses of its mounts. They are
-// one JSON value in etcd, which each member restores. Reading it gives no access.
+// Tells every server of a cluster each group's public key and the addresses of its members. They
+// are one JSON value in etcd, which each member restores. Reading it gives no access.
 
 #include "access/access_control.h"
 #include "etcd/etcd_client.h"
@@ -18,6 +18,7 @@ struct MountHostRole {
 struct ClusterMountKeys {
   MountHosts hosts;                      ///< The mounts that a server accepts.
   std::vector<std::string> server_keys;  ///< The servers that a mount accepts.
+  std::map<std::string, std::string> keys_by_group;
 };
 
 /// Updates this member's entry, and returns those of all members.

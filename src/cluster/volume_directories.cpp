@@ -71,10 +71,12 @@ StoreResult<FileId> find_or_create_directory(Store& store, FileId parent_id,
 
 ClusterResult<> create_volume_directory(Store& store, const VolumeEntry& volume,
                                         uint32_t stored_volume_id) {
-  const NewFile parent{.type = FileType::kDirectory, .metadata = {.mode = 0755}};
+  const NewFile parent{
+      .type = FileType::kDirectory, .metadata = {.mode = 0755}, .ignores_quotas = true};
   const NewFile root{.type = FileType::kDirectory,
                      .metadata = {.mode = volume.mode, .uid = volume.uid, .gid = volume.gid},
-                     .volume_id = stored_volume_id};
+                     .volume_id = stored_volume_id,
+                     .ignores_quotas = true};
   FileId directory_id = kRootFileId;
   std::string path;
   for (const std::string& name : split_volume_path(volume.path)) {

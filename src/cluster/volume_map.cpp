@@ -17,7 +17,21 @@ NLOHMANN_JSON_SERIALIZE_ENUM(VolumeState, {{VolumeState::kFailed, "failed"},
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeEntry, id, path, group, uid, gid, mode, state, error)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroupEntry, nfs_addresses, monitor_addresses,
                                                 store_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileSecurity, uid, gid, mode)
+
+// A server of 0.4.0 ignores "acl", and drops it when it writes the map. So "mode" allows no more.
+// NOLINTNEXTLINE(misc-use-anonymous-namespace): found by argument-dependent lookup.
+static void to_json(nlohmann::json& json, const FileSecurity& security) {
+  json = {{"uid", security.uid}, {"gid", security.gid}, {"mode", get_narrowed_mode(security)}};
+  if (security.acl) json["acl"] = security.acl.format_text();
+}
+
+// NOLINTNEXTLINE(misc-use-anonymous-namespace): found by argument-dependent lookup.
+static void from_json(const nlohmann::json& json, FileSecurity& security) {
+  security = {json.at("mode"), json.at("uid"), json.at("gid"),
+              Acl::parse_text(json.value("acl", "")).value_or(Acl{})};
+  security.mode |= security.acl.get_mode();
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PendingParent, id, path, security, confirmed_groups)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeMap, last_volume_id, groups, volumes, parents,
                                    pending_parents)

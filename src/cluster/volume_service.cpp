@@ -248,7 +248,7 @@ void VolumeService::apply_map() {
     server_->set_withheld_paths(list_withheld_paths(*map_, options_.group.name));
   }
   server_->set_holds_namespace_root(is_root_group());
-  fences_.apply_map(*map_);
+  creation_position_ = std::max(creation_position_, fences_.apply_map(*map_));
   is_map_applied_ = true;
 }
 

@@ -44,6 +44,7 @@ class VolumeService {
   [[nodiscard]] bool is_map_applied() const { return is_map_applied_; }
   /// The paths of this group's active volumes.
   std::vector<std::string> list_local_paths();
+  DrainExchange& get_drains() { return fences_.get_drains(); }
   /// On a primary: the volumes that its store has, or refers to, and that the map lacks.
   std::vector<std::string> list_lost_volumes();
 

@@ -51,7 +51,21 @@ void prefault_blocks(size_t block_count, size_t page_size) {
   }
 }
 
+void purge_free_memory() {
+  RANGEFS_CHECK(mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0) == 0);
+}
+
 }  // namespace
+
+// The allocator keeps the mapping, and uses it before it maps more. Not with extent hooks: those of
+// jemalloc 5.3 deadlock in a thread whose first call is a `free`.
+void map_huge_heap(size_t size) {
+  void* mapping = size < kHugePageSize ? nullptr : mallocx(size, MALLOCX_ALIGN(kHugePageSize));
+  if (mapping == nullptr) return;
+  madvise(mapping, size, MADV_HUGEPAGE);
+  dallocx(mapping, 0);
+  purge_free_memory();  // Otherwise it would count as resident.
+}
 
 void adjust_heap_reserve(bool is_busy) {
   write_allocator_value("arena.0.dirty_decay_ms", -1);
@@ -62,7 +76,7 @@ void adjust_heap_reserve(bool is_busy) {
       std::min(read_allocator_value("stats.active") / 2, kMaxHeapReserveSize);
   if (is_busy && free_size >= target_size / 4) return;
   const bool has_excess = free_size > target_size + kMaxExcessSize;
-  if (has_excess) RANGEFS_CHECK(mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0) == 0);
+  if (has_excess) purge_free_memory();
   if (has_excess || free_size < target_size)
     prefault_blocks(target_size / kHugePageSize, page_size);
 }
@@ -86,6 +100,7 @@ std::jthread start_heap_reserve_thread() {
 
 #else
 
+void rangefs::map_huge_heap(size_t /*size*/) {}
 std::jthread rangefs::start_heap_reserve_thread() { return {}; }
 
 #endif

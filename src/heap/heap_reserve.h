@@ -17,6 +17,10 @@ inline constexpr size_t kMaxHeapReserveSize = size_t{64} << 20;
 /// the allocator returns no memory by itself.
 void adjust_heap_reserve(bool is_busy);
 
+/// Makes the next `size` bytes of the heap use huge pages even if it grows faster than the
+/// reserve, as while a store is loaded. Takes only address space.
+void map_huge_heap(size_t size);
+
 /// Starts a thread that calls `adjust_heap_reserve` periodically.
 [[nodiscard]] std::jthread start_heap_reserve_thread();
 

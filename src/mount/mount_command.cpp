@@ -8,7 +8,7 @@
 
 #include "base/check.h"
 #include "base/unique_fd.h"
-#include "client/driver/connector.h"
+#include "client/driver/server_greeting.h"
 #include "mount/fencing/fence_report.h"
 #include "mount/mount_session.h"
 #include "mount/mountpoint.h"
@@ -134,7 +134,7 @@ void add_mount_command(CLI::App& app) {
       ->add_option("-o,--options", arguments->options,
                    "Comma-separated: tls_ca=FILE, tls_cert=FILE, tls_key=FILE, "
                    "tls_server_name=NAME, connect_timeout=SECONDS, cache_mib=N, all_groups, "
-                   "nodelegations, shared_mappings, and FUSE options such as ro")
+                   "noacl, nodelegations, shared_mappings, and FUSE options such as ro")
       ->delimiter(',')
       ->allow_extra_args(false);
   command->add_flag("--daemon", arguments->is_daemon,

@@ -92,6 +92,8 @@ tl::expected<MountOptions, std::string> parse_mount_options(
       result.mount_key_path = make_absolute(value);
     } else if (option == "all_groups") {
       result.client.connects_to_all_groups = true;
+    } else if (option == "acl" || option == "noacl") {
+      result.client.reports_acls = option == "acl";
     } else if (option == "nodelegations") {
       result.client.use_delegations = false;
     } else if (option == "shared_mappings") {

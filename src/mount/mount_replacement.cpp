@@ -41,13 +41,47 @@ bool set_propagation(const fs::path& path, unsigned long flags) {
   return ::mount(nullptr, path.c_str(), nullptr, flags, nullptr) == 0;
 }
 
-Result call_in_private_namespace(const MountAction& action) {
+/// Runs `action` with a copy of the mount namespace, whose mounts are peers of the shared ones.
+Result call_in_peer_namespace(const MountAction& action) {
   const auto run_thread = [&]() -> Result {
     if (unshare(CLONE_NEWNS) != 0) return make_call_error("unshare");
-    if (!set_propagation("/", MS_REC | MS_PRIVATE)) return make_call_error("mount(MS_PRIVATE)");
+    // The namespace outlasts this call briefly, and a remaining peer would become the master.
+    const absl::Cleanup leave_peer_groups = [] { set_propagation("/", MS_REC | MS_PRIVATE); };
     return action();
   };
   return std::async(std::launch::async, run_thread).get();
+}
+
+Result call_in_private_namespace(const MountAction& action) {
+  return call_in_peer_namespace([&]() -> Result {
+    if (!set_propagation("/", MS_REC | MS_PRIVATE)) return make_call_error("mount(MS_PRIVATE)");
+    return action();
+  });
+}
+
+Result detach_dead_mounts(const fs::path& mountpoint) {
+  while (has_dead_mount(mountpoint)) {
+    if (umount2(mountpoint.c_str(), MNT_DETACH) != 0) return make_call_error("umount2");
+  }
+  return {};
+}
+
+/// The mount to which `path` leads. Sends no request to it.
+tl::expected<MountEntry, std::string> find_mount(const fs::path& path) {
+  struct statx status {};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) {
+    return make_call_error("statx");
+  }
+  for (const MountEntry& entry : read_mount_table()) {
+    if (entry.mount_id == status.stx_mnt_id) return entry;
+  }
+  return tl::make_unexpected(fmt::format("/proc/self/mountinfo lacks {}", path.native()));
+}
+
+tl::expected<bool, std::string> is_mount_root(const fs::path& path) {
+  struct statx status {};
+  if (statx(AT_FDCWD, path.c_str(), 0, 0, &status) != 0) return make_call_error("statx");
+  return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
 }
 
 struct UnattachedMount {
@@ -60,12 +94,10 @@ tl::expected<UnattachedMount, std::string> create_unattached_mount(
     const fs::path& mountpoint, const MountAction& create_mount) {
   UnattachedMount new_mount;
   const Result result = call_in_private_namespace([&]() -> Result {
-    while (has_dead_mount(mountpoint)) {
-      if (umount2(mountpoint.c_str(), MNT_DETACH) != 0) return make_call_error("umount2");
-    }
-    struct statx status {};
-    if (statx(AT_FDCWD, mountpoint.c_str(), 0, 0, &status) != 0) return make_call_error("statx");
-    new_mount.covers_mount = (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+    if (Result detached = detach_dead_mounts(mountpoint); !detached) return detached;
+    const auto covers_mount = is_mount_root(mountpoint);
+    if (!covers_mount) return tl::make_unexpected(covers_mount.error());
+    new_mount.covers_mount = *covers_mount;
     if (Result created = create_mount(); !created) return created;
     new_mount.descriptor = clone_mount(mountpoint);
     return new_mount.descriptor ? Result{} : make_call_error("open_tree");
@@ -77,19 +109,12 @@ tl::expected<UnattachedMount, std::string> create_unattached_mount(
 /// temporary peer of the parent mount, which is shared for the duration of the call.
 Result propagate_beneath(const UniqueFd& new_mount, const fs::path& mountpoint) {
   const fs::path directory = mountpoint.parent_path();
-  fs::path parent_root = mountpoint;
-  struct statx status {};
-  while ((status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 && parent_root.has_relative_path()) {
-    parent_root = parent_root.parent_path();
-    if (statx(AT_FDCWD, parent_root.c_str(), 0, STATX_MNT_ID, &status) != 0) {
-      return make_call_error("statx");
-    }
-  }
-  const bool was_shared = is_shared_mount(status.stx_mnt_id);
-  if (!set_propagation(parent_root, MS_SHARED)) return make_call_error("mount(MS_SHARED)");
+  const auto parent = find_mount(directory);
+  if (!parent) return tl::make_unexpected(parent.error());
+  if (!set_propagation(parent->mountpoint, MS_SHARED)) return make_call_error("mount(MS_SHARED)");
   // Without peers, a slave keeps its master, and any other mount becomes private.
   const absl::Cleanup restore_propagation = [&] {
-    if (!was_shared) set_propagation(parent_root, MS_SLAVE);
+    if (!parent->is_shared) set_propagation(parent->mountpoint, MS_SLAVE);
   };
   const UniqueFd peer = clone_mount(directory);
   if (!peer) return make_call_error("open_tree");
@@ -99,36 +124,81 @@ Result propagate_beneath(const UniqueFd& new_mount, const fs::path& mountpoint) 
                    MOVE_MOUNT_F_EMPTY_PATH) != 0) {
       return make_call_error("move_mount");
     }
-    // The namespace outlasts this call briefly, and a remaining peer would become the master.
-    mount_attr attributes{.propagation = MS_PRIVATE};
-    if (mount_setattr(peer.get(), "", AT_EMPTY_PATH | AT_RECURSIVE, &attributes,
-                      sizeof attributes) != 0) {
-      return make_call_error("mount_setattr");
-    }
     return {};
   });
 }
 
-Result attach_beneath(const UnattachedMount& new_mount, const fs::path& mountpoint) {
+/// Attaches `new_mount` on top of the dead mount, and then removes that from under it: the unmount
+/// of a peer propagates to it, and the kernel moves the mount on top down. The dead mount and the
+/// one that it covers must be shared.
+Result replace_through_peer(const UniqueFd& new_mount, const fs::path& mountpoint) {
+  constexpr unsigned kEmptyPaths = MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH;
+  const UniqueFd dead_mount{open(mountpoint.c_str(), O_PATH | O_CLOEXEC)};
+  if (!dead_mount) return make_call_error("open");
+  // Only a thread of this namespace can attach a mount in it.
+  std::promise<bool> may_attach;
+  auto attachment = std::async(std::launch::async, [&, signal = may_attach.get_future()]() mutable {
+    if (!signal.get() || move_mount(new_mount.get(), "", dead_mount.get(), "", kEmptyPaths) == 0) {
+      return Result{};
+    }
+    return Result{make_call_error("move_mount")};
+  });
+  Result result = call_in_peer_namespace([&]() -> Result {
+    // A copy of the new mount must not cover the peer.
+    const UniqueFd peer{open(mountpoint.c_str(), O_PATH | O_CLOEXEC)};
+    if (!set_propagation(mountpoint, MS_PRIVATE)) return make_call_error("mount(MS_PRIVATE)");
+    may_attach.set_value(true);
+    if (Result attached = attachment.get(); !attached) return attached;
+    // Without this call of Linux 5.15, a dead mount that has submounts stays under the new one.
+    move_mount(dead_mount.get(), "", peer.get(), "", kEmptyPaths | MOVE_MOUNT_SET_GROUP);
+    return detach_dead_mounts(mountpoint);
+  });
+  if (attachment.valid()) may_attach.set_value(false);
+  return result;
+}
+
+/// For a dead mount that covers another mount, beneath which `propagate_beneath` would attach. No
+/// path leads to the covered one. If it has lost the propagation type of `prepare_replacement`,
+/// that changes only with all of the parent's tree.
+Result replace_covering_mount(const UniqueFd& new_mount, const fs::path& mountpoint) {
+  const auto dead_mount = find_mount(mountpoint);
+  const auto parent = find_mount(mountpoint.parent_path());
+  if (!dead_mount || !parent) return tl::make_unexpected((parent ? dead_mount : parent).error());
+  const std::vector<MountEntry> table = read_mount_table();
+  const auto covered = std::ranges::find(table, dead_mount->parent_id, &MountEntry::mount_id);
+  if (dead_mount->is_shared && covered != table.end() && covered->is_shared) {
+    return replace_through_peer(new_mount, mountpoint);
+  }
+  const fs::path root = parent->mountpoint;
+  if (std::ranges::any_of(table, [&](const MountEntry& entry) {
+        return (entry.is_shared || entry.is_unbindable) &&
+               (fs::path{entry.mountpoint} / "").native().starts_with((root / "").native());
+      })) {
+    return tl::make_unexpected(
+        "it covers another mount, which is not shared, and this kernel cannot attach between them; "
+        "end the programs that use it, unmount it, and run `mount --make-shared` on that path");
+  }
+  if (!set_propagation(root, MS_REC | MS_SHARED)) return make_call_error("mount(MS_SHARED)");
+  const absl::Cleanup restore_propagation = [&] { set_propagation(root, MS_REC | MS_SLAVE); };
+  return replace_through_peer(new_mount, mountpoint);
+}
+
+/// Dead mounts can remain on top of `new_mount`.
+Result attach_mount(const UnattachedMount& new_mount, const fs::path& mountpoint) {
   if (move_mount(new_mount.descriptor.get(), "", AT_FDCWD, mountpoint.c_str(),
                  MOVE_MOUNT_F_EMPTY_PATH | kMoveMountBeneath) == 0) {
     return {};
   }
   if (errno != EINVAL) return make_call_error("move_mount");
-  // A propagated mount would go beneath that one too, which would then be detached.
-  if (new_mount.covers_mount) {
-    return tl::make_unexpected(
-        "it covers another mount, and this kernel cannot attach between them; end the programs "
-        "that use it, and unmount it");
-  }
-  return propagate_beneath(new_mount.descriptor, mountpoint);
+  return new_mount.covers_mount ? replace_covering_mount(new_mount.descriptor, mountpoint)
+                                : propagate_beneath(new_mount.descriptor, mountpoint);
 }
 
 Result swap_mounts(const UnattachedMount& new_mount, const fs::path& mountpoint) {
   const auto device =
       read_device_number(fmt::format("/proc/self/fd/{}", new_mount.descriptor.get()).c_str());
   if (!device) return make_call_error("statx");
-  if (Result attached = attach_beneath(new_mount, mountpoint); !attached) return attached;
+  if (Result attached = attach_mount(new_mount, mountpoint); !attached) return attached;
   // A process that was killed here has left a second dead mount.
   while (read_device_number(mountpoint.c_str()) != device) {
     const std::vector<std::string> paths = list_mountpoints(*device);
@@ -141,6 +211,19 @@ Result swap_mounts(const UnattachedMount& new_mount, const fs::path& mountpoint)
 }
 
 }  // namespace
+
+Result prepare_replacement(const fs::path& mountpoint) {
+  // The kernel checks the privilege, then the flags, and then the descriptors.
+  if (move_mount(-1, "", -1, "", kMoveMountBeneath) != 0 && errno != EINVAL) return {};
+  return is_mount_root(mountpoint)
+      .and_then([&](bool covers_mount) -> Result {
+        if (!covers_mount || set_propagation(mountpoint, MS_SHARED)) return {};
+        return make_call_error("mount(MS_SHARED)");
+      })
+      .map_error([&](const std::string& reason) {
+        return fmt::format("mountpoint {}: {}", mountpoint.native(), reason);
+      });
+}
 
 Result replace_mount(const fs::path& mountpoint, const MountAction& create_mount) {
   return create_unattached_mount(mountpoint, create_mount)

@@ -18,4 +18,10 @@ using MountAction = std::function<tl::expected<void, std::string>()>;
 [[nodiscard]] tl::expected<void, std::string> replace_mount(const std::filesystem::path& mountpoint,
                                                             const MountAction& create_mount);
 
+/// Call before the first mount at the canonical path `mountpoint`. Before Linux 6.5, if that is the
+/// root of another mount, makes that one shared: `replace_mount` needs it, and no path leads to it
+/// once it is covered. Does nothing without CAP_SYS_ADMIN.
+[[nodiscard]] tl::expected<void, std::string> prepare_replacement(
+    const std::filesystem::path& mountpoint);
+
 }  // namespace rangefs::mount

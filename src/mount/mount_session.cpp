@@ -13,10 +13,12 @@
 
 #include "base/check.h"
 #include "client/driver/deadlock_detector.h"
+#include "mount/fencing/fence_filter.h"
 #include "mount/fuse/exit_watchdog.h"
 #include "mount/fuse/kernel_channel.h"
+#include "mount/fuse/mount_scheduler.h"
 #include "mount/fuse/request_loop.h"
-#include "mount/handlers/file_system.h"
+#include "mount/handlers/request_dispatcher.h"
 #include "mount/mount_replacement.h"
 #include "mount/mountpoint.h"
 #include "mount/process/process_tree.h"
@@ -46,10 +48,10 @@ void log_event(spdlog::logger& logger, const client::Event& event) {
   }
 }
 
-/// Creates the record of the new mount `device`, and gives `fence` those of its predecessors.
+/// Creates the record of the new mount `device`, and gives `publisher` those of its predecessors.
 tl::expected<MountRecord, std::string> register_mount(const std::filesystem::path& mountpoint,
                                                       dev_t device, uid_t owner_id,
-                                                      FenceFilter& fence) {
+                                                      RecordPublisher& publisher) {
   // In this order, so that of two mounts that start together, at least one finds the other.
   auto record = MountRecord::create(mountpoint, device);
   if (!record) return record;
@@ -59,12 +61,12 @@ tl::expected<MountRecord, std::string> register_mount(const std::filesystem::pat
   if (!predecessors) return tl::make_unexpected(predecessors.error());
   std::erase_if(*predecessors,
                 [&](const MountRecord& other) { return other.get_device() == device; });
-  fence.set_records(std::move(*state), std::move(*predecessors));
+  publisher.set_records(std::move(*state), std::move(*predecessors));
   return record;
 }
 
 /// Returns null, after libfuse has printed the reason, if an option is invalid.
-Session create_session(const MountOptions& options, FileSystem& file_system) {
+Session create_session(const MountOptions& options, RequestDispatcher& dispatcher) {
   char* option_list = nullptr;
   fuse_opt_add_opt(&option_list, "subtype=rangefs");
   fuse_opt_add_opt_escaped(&option_list, ("fsname=" + options.source).c_str());
@@ -77,8 +79,8 @@ Session create_session(const MountOptions& options, FileSystem& file_system) {
   for (const char* argument : std::array<const char*, 3>{"rangefs", "-o", option_list}) {
     fuse_opt_add_arg(&arguments, argument);
   }
-  const fuse_lowlevel_ops operations = FileSystem::get_operations();
-  Session session(fuse_session_new(&arguments, &operations, sizeof operations, &file_system),
+  const fuse_lowlevel_ops operations = RequestDispatcher::get_operations();
+  Session session(fuse_session_new(&arguments, &operations, sizeof operations, &dispatcher),
                   fuse_session_destroy);
   fuse_opt_free_args(&arguments);
   std::free(option_list);
@@ -110,6 +112,13 @@ tl::expected<uid_t, std::string> create_mount(fuse_session* session, const Mount
     return tl::make_unexpected(restricted.error());
   }
   return owner_id;
+}
+
+/// Like `create_mount`, so that a successor can replace the mount.
+tl::expected<uid_t, std::string> create_first_mount(fuse_session* session,
+                                                    const MountOptions& options,
+                                                    const std::filesystem::path& path) {
+  return prepare_replacement(path).and_then([&] { return create_mount(session, options, path); });
 }
 
 /// Like `create_mount`, in place of the dead mount at `path`.
@@ -175,29 +184,27 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   std::signal(SIGPIPE, SIG_IGN);
   raise_priority();  // Before any thread starts.
   // No process has a lock before the file system exists, or after the client has shut down.
-  std::atomic<FileSystem*> mounted = nullptr;
-  std::atomic<Revalidator*> revalidator = nullptr;
-  std::atomic<InterruptMonitor*> interrupts = nullptr;
-  options.client.on_event = [&mounted, &revalidator, &interrupts,
+  std::atomic<RequestDispatcher*> mounted = nullptr;
+  options.client.on_event = [&mounted,
                              logger = spdlog::default_logger()](const client::Event& event) {
     log_event(*logger, event);
-    if (Revalidator* listener = revalidator) listener->handle_event(event);
-    if (InterruptMonitor* listener = interrupts) listener->handle_event(event);
-    FileSystem* current = mounted;
-    if (current != nullptr && event.type == client::EventType::kLocksLost)
-      current->handle_lost_file(event);
+    if (RequestDispatcher* current = mounted) current->handle_event(event);
   };
   options.client.on_process_revoked = [&mounted](uint32_t process_id) {
-    if (FileSystem* current = mounted)
-      current->get_fence().revoke_process(static_cast<pid_t>(process_id));
+    if (RequestDispatcher* current = mounted) {
+      current->services.fence.revoke_process(static_cast<pid_t>(process_id));
+    }
   };
-  options.client.on_files_changed = [&revalidator](uint32_t group_index) {
-    if (Revalidator* current = revalidator) current->handle_notification(group_index);
+  options.client.on_files_changed = [&mounted](uint32_t group_index) {
+    if (RequestDispatcher* current = mounted) {
+      current->services.coherence.handle_notification(group_index);
+    }
   };
-  std::atomic<DirectoryCache*> directory_cache = nullptr;
-  options.client.on_directory_recall = [&directory_cache](const client::DirectoryPart& part) {
-    DirectoryCache* current = directory_cache;
-    return current != nullptr ? current->recall_part(part) : Duration{};
+  options.client.on_directory_recall = [&mounted](const client::DirectoryPart& part) {
+    RequestDispatcher* current = mounted;
+    if (current == nullptr) return Duration{};
+    current->services.listed_entries.drop_directory({part.group_index, part.file_id});
+    return current->services.directory_cache.recall_part(part);
   };
   const auto connection = client::Client::connect(options.client);
   if (!connection) return tl::make_unexpected(client::format_error(connection.error()));
@@ -222,40 +229,40 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   std::optional<dev_t> device;
   {
     std::optional<KernelChannel> channel;
-    PageInvalidator invalidator;
-    FileSystem file_system(client, *root, invalidator, *canonical_path,
+    KeyedExecutor executor;
+    MountScheduler scheduler(client, executor);
+    MountServices services(client, scheduler, *root, *canonical_path,
                            options.allows_shared_mappings);
-    session = create_session(options, file_system);
+    services.uses_acls = options.client.reports_acls;
+    FenceFilter fence_filter(services.fence, services.inodes);
+    RequestDispatcher dispatcher(services);
+    session = create_session(options, dispatcher);
     if (!session) return tl::make_unexpected("invalid mount option");
     const bool is_replacement = has_dead_mount(*canonical_path);
-    const auto owner_id = (is_replacement ? replace_dead_mount : create_mount)(
+    const auto owner_id = (is_replacement ? replace_dead_mount : create_first_mount)(
         session.get(), options, *canonical_path);
     if (!owner_id) return tl::make_unexpected(owner_id.error());
     device = read_device_number(canonical_path->c_str());
     const auto record =
         device
-            ? register_mount(*canonical_path, *device, *owner_id, file_system.get_fence())
+            ? register_mount(*canonical_path, *device, *owner_id, services.fence_publisher)
             : tl::make_unexpected(fmt::format("cannot read the device of {}", options.mountpoint));
     if (!record) {
       // A replacement stays as a dead mount, so that its programs do not reach the directory.
       if (!is_replacement) fuse_session_unmount(session.get());
       return tl::make_unexpected(record.error());
     }
-    file_system.get_size_refresher().set_device(*device);
-    channel.emplace(session.get(), file_system.get_fence(), options.allows_shared_mappings);
-    invalidator.set_session(session.get());
-    mounted = &file_system;
-    directory_cache = &file_system.get_directory_cache();
-    revalidator = &file_system.get_revalidator();
-    interrupts = &file_system.get_interrupt_monitor();
-    client::set_shared_lock_check(
-        [locks = file_system.get_description_locks()](uint32_t process_id) {
-          return locks->has_shared_lock(static_cast<pid_t>(process_id));
-        });
+    services.fence.check_predecessors();
+    services.kernel_cache.set_device(*device);
+    channel.emplace(session.get(), fence_filter, options.allows_shared_mappings);
+    mounted = &dispatcher;
+    client::set_shared_lock_check([locks = services.descriptions](uint32_t process_id) {
+      return locks->has_shared_lock(static_cast<pid_t>(process_id));
+    });
     RequestLoop loop(client, session.get(), channel->get_reply_writer());
     spdlog::info("mounted {} at {}", options.source, options.mountpoint);
     const ExitWatchdog watchdog(fuse_session_fd(session.get()));
-    file_system.finish_startup(root->attributes);
+    dispatcher.attribute_handler.finish_startup(root->attributes);
     on_mounted();
 
     SuspendMonitor suspend_monitor(client);
@@ -272,8 +279,8 @@ tl::expected<void, std::string> run_mount(MountOptions options,
                    sigabbrev_np(received.ssi_signo), received.ssi_pid);
     }
     // A running invalidation ends only when the loop has answered its requests.
-    if (invalidator.request_stop()) client.shut_down();
-    invalidator.join_threads();
+    if (executor.request_stop()) client.shut_down();
+    executor.join_threads();
     loop.join_thread();
     client.shut_down();  // Answers the pending requests.
     if (!record->may_have_locker()) record->remove();

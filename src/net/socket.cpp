@@ -180,6 +180,17 @@ void delay_acknowledgements(int socket) {
   setsockopt(socket, IPPROTO_TCP, TCP_QUICKACK, &is_quick, sizeof is_quick);
 }
 
+void enable_keepalive(int socket, std::chrono::seconds idle_time,
+                      std::chrono::seconds probe_interval, int probe_count) {
+  const auto set_option = [socket](int option, int value) {
+    setsockopt(socket, IPPROTO_TCP, option, &value, sizeof(value));
+  };
+  set_option(TCP_KEEPIDLE, static_cast<int>(idle_time.count()));
+  set_option(TCP_KEEPINTVL, static_cast<int>(probe_interval.count()));
+  set_option(TCP_KEEPCNT, probe_count);
+  enable_option(socket, SOL_SOCKET, SO_KEEPALIVE);
+}
+
 size_t raise_descriptor_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);

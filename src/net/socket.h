@@ -66,6 +66,10 @@ bool is_draining_backlog(int socket, Duration interval);
 /// The kernel stops doing that by itself whenever no data has come in time.
 void delay_acknowledgements(int socket);
 
+/// The TCP `socket` fails after `idle_time` and `probe_count` unanswered probes.
+void enable_keepalive(int socket, std::chrono::seconds idle_time,
+                      std::chrono::seconds probe_interval, int probe_count);
+
 /// Raises the soft RLIMIT_NOFILE to the hard limit, and returns it.
 size_t raise_descriptor_limit();
 

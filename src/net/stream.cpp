@@ -16,9 +16,15 @@ struct Stream::TlsState {
   TlsState(const TlsContext& context, const std::string& server_name)
       : session(context, server_name) {}
 
-  std::mutex mutex;
+  std::mutex send_mutex;  // Taken before `session_mutex`.
+  std::string unsent_ciphertext;
+
+  // Not held during a system call, which would make the other direction's thread sleep.
+  std::mutex session_mutex;
   TlsSession session;
-  std::string ciphertext_output;
+  std::string ciphertext_output;  // Follows `unsent_ciphertext`.
+
+  // Used by the reader.
   std::string_view ciphertext_input;  // In `receive_buffer`.
   std::array<char, kTlsChunkSize> receive_buffer;
 };
@@ -61,7 +67,7 @@ NetResult<void> Stream::start_tls(const TlsContext& context, const std::string& 
   tls_ = std::make_unique<TlsState>(context, server_name);
   while (true) {
     auto result = tls_->session.advance_handshake(tls_->ciphertext_input, tls_->ciphertext_output);
-    if (!result) static_cast<void>(flush_ciphertext());  // The alert tells the peer the cause.
+    if (!result) static_cast<void>(write_some({}));  // The alert tells the peer the cause.
     if (result) result = write_all({}, deadline);
     if (!result || tls_->session.is_established()) return result;
     const auto received = wait_for_events(socket_.get(), POLLIN, deadline).and_then([this] {
@@ -96,7 +102,7 @@ NetResult<void> Stream::start_rpc_tls(const TlsContext& context, const std::stri
 
 std::string Stream::get_peer_subject() const {
   if (!tls_) return {};
-  const std::lock_guard lock(tls_->mutex);
+  const std::lock_guard lock(tls_->session_mutex);
   return tls_->session.get_peer_certificate().get_identity();
 }
 
@@ -107,13 +113,14 @@ NetResult<size_t> Stream::receive_ciphertext() {
 }
 
 NetResult<size_t> Stream::read_plaintext(std::span<char> output) {
-  const std::lock_guard lock(tls_->mutex);
   NetResult<size_t> result;
   size_t size = 0;
   for (bool is_drained = false; result && size < output.size();) {
+    std::unique_lock lock(tls_->session_mutex);
     result = tls_->session.read_plaintext(tls_->ciphertext_input, output.subspan(size),
                                           tls_->ciphertext_output);
-    if (!result) static_cast<void>(flush_ciphertext());  // The alert tells the peer the cause.
+    lock.unlock();
+    if (!result) static_cast<void>(write_some({}));  // The alert tells the peer the cause.
     size += result.value_or(0);
     if (result != 0U) continue;
     if (is_drained) break;
@@ -123,10 +130,16 @@ NetResult<size_t> Stream::read_plaintext(std::span<char> output) {
   return result || size > 0 ? size : result;  // After an error, the next call fails again.
 }
 
-NetResult<void> Stream::flush_ciphertext() {
-  if (tls_->ciphertext_output.empty()) return {};
-  return send_bytes(socket_.get(), tls_->ciphertext_output).map([this](size_t byte_count) {
-    tls_->ciphertext_output.erase(0, byte_count);
+NetResult<void> Stream::send_ciphertext(std::string_view plaintext) {
+  std::string& unsent = tls_->unsent_ciphertext;
+  std::unique_lock lock(tls_->session_mutex);
+  unsent += tls_->ciphertext_output;
+  tls_->ciphertext_output.clear();
+  auto result = plaintext.empty() ? NetResult<void>{} : tls_->session.encrypt(plaintext, unsent);
+  lock.unlock();
+  if (!result || unsent.empty()) return result;
+  return send_bytes(socket_.get(), unsent).map([&](size_t byte_count) {
+    unsent.erase(0, byte_count);
   });
 }
 
@@ -136,23 +149,22 @@ NetResult<size_t> Stream::read_some(std::span<char> output) {
 
 NetResult<size_t> Stream::write_some(std::string_view data) {
   if (!tls_) return send_bytes(socket_.get(), data);
-  const std::lock_guard lock(tls_->mutex);
+  const std::lock_guard lock(tls_->send_mutex);
   size_t accepted_size = 0;
-  auto result = flush_ciphertext();
-  while (result && tls_->ciphertext_output.empty() && accepted_size < data.size()) {
+  auto result = send_ciphertext({});
+  while (result && tls_->unsent_ciphertext.empty() && accepted_size < data.size()) {
     const std::string_view chunk = data.substr(accepted_size, kTlsChunkSize);
     accepted_size += chunk.size();
-    result = tls_->session.encrypt(chunk, tls_->ciphertext_output).and_then([this] {
-      return flush_ciphertext();
-    });
+    result = send_ciphertext(chunk);
   }
   return result.map([&] { return accepted_size; });
 }
 
 bool Stream::has_buffered_output() const {
   if (!tls_) return false;
-  const std::lock_guard lock(tls_->mutex);
-  return !tls_->ciphertext_output.empty();
+  const std::lock_guard send_lock(tls_->send_mutex);
+  const std::lock_guard session_lock(tls_->session_mutex);
+  return !tls_->unsent_ciphertext.empty() || !tls_->ciphertext_output.empty();
 }
 
 NetResult<size_t> Stream::read_some(std::span<char> output, TimePoint deadline) {

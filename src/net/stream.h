@@ -56,7 +56,8 @@ class Stream {
 
   NetResult<size_t> receive_ciphertext();
   NetResult<size_t> read_plaintext(std::span<char> output);
-  NetResult<void> flush_ciphertext();
+  /// Encrypts `plaintext`, and sends as much of all ciphertext as fits. Requires the send mutex.
+  NetResult<void> send_ciphertext(std::string_view plaintext);
 
   UniqueFd socket_;
   std::unique_ptr<TlsState> tls_;

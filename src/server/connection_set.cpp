@@ -15,6 +15,11 @@ constexpr size_t kBacklogJobCount = 8;
 /// A backlog of this size wakes the mount's loop, which then does some of the writes.
 constexpr size_t kOverloadJobCount = 32;
 constexpr size_t kMaxEventCount = 64;
+/// With fewer ready connections, the output that each causes is written before the next is read.
+/// More are a backlog, in which a later write can carry several of a connection's messages.
+constexpr size_t kBacklogEventCount = 16;
+/// A reply and a callback.
+constexpr size_t kWriteCountPerEvent = 2;
 /// In an epoll event, instead of a connection's ID.
 constexpr uint64_t kWakeupId = 0;
 
@@ -165,6 +170,7 @@ bool ConnectionSet::handle_events(std::span<const epoll_event> events, InputBuff
   for (const auto& entry : resumed_entries) resume_input(*entry);
   for (const auto& [entry, flags] : ready_entries) {
     has_handled_event |= handle_event(*entry, flags, buffers);
+    if (ready_entries.size() < kBacklogEventCount) own_set->run_queued_jobs(kWriteCountPerEvent);
   }
   return has_handled_event;
 }
@@ -266,6 +272,16 @@ void ConnectionSet::check_timeouts(TimePoint now) {
   }
 }
 
+void ConnectionSet::resume_lease_waiters() {
+  push_job<std::function<void()>>(&ConnectionSet::task_queue_, [this] {
+    const MemberList list = context_.options.list_members ? context_.list_members() : MemberList{};
+    for (const auto& entry : list_entries()) {
+      entry->release_output();
+      entry->announce_primary(list);
+    }
+  });
+}
+
 void ConnectionSet::disconnect_all() {
   for (const auto& entry : list_entries()) disconnect_entry(*entry);
 }
@@ -283,7 +299,7 @@ void ConnectionSet::disconnect_entry(Entry& entry) {
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, entry.get_descriptor(), nullptr);
   entry.disconnect();
   if (has_write_token) entry.write_output();
-  context_.handler.handle_disconnect(entry.shared_from_this());
+  context_.get_handler().handle_disconnect(entry.shared_from_this());
 }
 
 }  // namespace rangefs

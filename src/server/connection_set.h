@@ -46,6 +46,8 @@ class ConnectionSet final : public ConnectionScheduler {
   /// Whether the set's loop is awake and has no backlog.
   [[nodiscard]] bool can_work_soon() const;
   void check_timeouts(TimePoint now);
+  /// Makes the set's loop continue the connections that wait for `RecordHandler::may_reply`.
+  void resume_lease_waiters();
   void wake_up();
   /// Precondition: no loop is running.
   void disconnect_all();

@@ -15,14 +15,11 @@ void clear_buffer(std::string& buffer) {
   buffer.clear();
 }
 
-std::string describe_peer(const AcceptedSocket& accepted) {
-  if (accepted.peer_address.storage.ss_family != AF_UNIX) {
-    return format_endpoint(convert_to_endpoint(accepted.peer_address));
-  }
+uint32_t get_peer_process_id(int unix_socket) {
   ucred credentials{};
   socklen_t length = sizeof(credentials);
-  getsockopt(accepted.socket.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &length);
-  return fmt::format("unix:pid={}", credentials.pid);
+  getsockopt(unix_socket, SOL_SOCKET, SO_PEERCRED, &credentials, &length);
+  return static_cast<uint32_t>(credentials.pid);
 }
 
 std::string encode_reply(uint32_t xid, const ReplyHeader& header, const auto&... results) {
@@ -41,7 +38,12 @@ SocketConnection::SocketConnection(AcceptedSocket accepted, TransportContext& co
       id_(id),
       progress_time_(BootClock::now()),
       peer_(accepted.peer_address) {
-  peer_address = describe_peer(accepted);
+  if (accepted.peer_address.storage.ss_family == AF_UNIX) {
+    peer_process_id = get_peer_process_id(accepted.socket.get());
+    peer_address = fmt::format("unix:pid={}", peer_process_id);
+  } else {
+    peer_address = format_endpoint(convert_to_endpoint(accepted.peer_address));
+  }
   socket_ = std::move(accepted.socket);
 }
 
@@ -96,13 +98,46 @@ void SocketConnection::close_connection() {
   if (!std::exchange(is_closing_, true)) shutdown(socket_.get(), SHUT_RDWR);
 }
 
+void SocketConnection::hold_record(std::string_view record) {
+  std::unique_lock lock(mutex_);
+  if (!hold_start_time_) hold_start_time_ = BootClock::now();
+  context_.has_lease_waiters = true;
+  lock.unlock();
+  // A release in between is safe: its check of the lease follows the computation of `record`.
+  send_record(record);
+}
+
+void SocketConnection::release_output() {
+  std::unique_lock lock(mutex_);
+  if (!hold_start_time_) return;
+  // Checked under the mutex, so that the lease was valid after each held reply had been computed.
+  if (!context_.get_handler().may_reply()) {
+    context_.has_lease_waiters = true;
+    return;
+  }
+  hold_start_time_.reset();
+  schedule_write(lock);
+}
+
+void SocketConnection::announce_primary(const MemberList& list) {
+  std::unique_lock lock(mutex_);
+  if (!awaiting_xid_) return;
+  if (!list.is_serving) {
+    context_.has_lease_waiters = true;
+    return;
+  }
+  const uint32_t xid = *std::exchange(awaiting_xid_, std::nullopt);
+  lock.unlock();
+  send_record(encode_reply(xid, ReplyHeader{}, list, context_.options.member_name));
+}
+
 std::string_view SocketConnection::take_output_locked() {
   if (!is_closing_ && sent_size_ < sending_.size()) {
     return std::string_view{sending_}.substr(sent_size_);
   }
   clear_buffer(sending_);
   sent_size_ = 0;
-  if (!is_closing_) {
+  if (!is_closing_ && !hold_start_time_) {
     if (tls_ && !tls_->plaintext_output.empty()) {
       // Encryption fails only after a failed decryption, which disconnects.
       static_cast<void>(tls_->session.encrypt(tls_->plaintext_output, output_));
@@ -110,7 +145,7 @@ std::string_view SocketConnection::take_output_locked() {
     }
     if (!output_.empty()) sending_.swap(output_);
   }
-  output_size_.store(sending_.size(), std::memory_order_relaxed);
+  output_size_.store(is_closing_ ? 0 : get_output_size_locked(), std::memory_order_relaxed);
   return sending_;
 }
 
@@ -208,19 +243,19 @@ void SocketConnection::deliver_record(std::string_view record, TimePoint now) {
     }
   }
   progress_time_ = now;
-  context_.handler.handle_record(shared_from_this(), record, now);
+  context_.get_handler().handle_record(shared_from_this(), record, now);
 }
 
 /// Returns false if the output has drained meanwhile.
 bool SocketConnection::pause_input() {
   const std::lock_guard lock(mutex_);
-  is_input_paused_ = write_state_ != WriteState::kIdle;
+  is_input_paused_ = write_state_ != WriteState::kIdle || hold_start_time_;
   needs_resume_ = is_input_paused_;
   return is_input_paused_;
 }
 
-/// Implements RFC 9289 section 4.1, and kListMembersProcedure. Returns false if `record` is for the
-/// handler.
+/// Implements RFC 9289 section 4.1, and the procedures of wire/member_list.h. Returns false if
+/// `record` is for the handler.
 bool SocketConnection::answer_before_admission(std::string_view record) {
   const auto policy = context_.options.access->get_policy();
   const bool may_start_tls = policy->tls && !tls_;
@@ -240,13 +275,29 @@ bool SocketConnection::answer_before_admission(std::string_view record) {
   };
   const std::optional<MountKey>& mount_key = context_.options.mount_key;
   if (std::string_view peer_key; is_nfs_call && call.procedure == kListMembersProcedure &&
-                                 mount_key && !tls_ && reader(peer_key) &&
-                                 (peer_key == mount_key->get_public_key() ||
-                                  context_.options.access->is_mount_key(peer_key))) {
-    if (const auto context = mount_key->create_context(TlsRole::kServer, peer_key)) {
-      start_tls(*context, mount_key->get_public_key());
-      return true;
+                                 mount_key && !tls_ && reader(peer_key)) {
+    const AccessControl& control = *context_.options.access;
+    const bool is_mount = peer_key == mount_key->get_public_key() || control.is_mount_key(peer_key);
+    if (is_mount || control.is_group_key(peer_key)) {
+      if (const auto context = mount_key->create_context(TlsRole::kServer, peer_key)) {
+        key_use_ = is_mount ? KeyUse::kMount : KeyUse::kGroup;
+        start_tls(*context, mount_key->get_public_key());
+        return true;
+      }
     }
+  }
+  if (ExchangeArgs args; is_nfs_call && call.procedure == kExchangeDrainsProcedure &&
+                         key_use_ != KeyUse::kNone && context_.options.exchange_drains &&
+                         reader(args)) {
+    auto result = context_.options.exchange_drains(args);
+    if (!context_.get_handler().may_reply()) result.reset();
+    progress_time_ = BootClock::now();
+    send_record(encode_reply(prefix.xid, ReplyHeader{}, result));
+    return true;
+  }
+  if (key_use_ == KeyUse::kGroup) {
+    close_connection();
+    return true;
   }
   // The host of a server's mount may have connected without being listed.
   if (!tls_ && !policy->allows_network(peer_)) {
@@ -257,17 +308,24 @@ bool SocketConnection::answer_before_admission(std::string_view record) {
   }
   if (!is_call) return is_tls_required;
   const auto& list_members = context_.options.list_members;
-  if (is_nfs_call && call.procedure == kListMembersProcedure && list_members && !is_tls_required) {
-    MemberList list = list_members();
-    list.is_serving = context_.handler.may_reply();
-    send_record(encode_reply(prefix.xid, ReplyHeader{}, list));
+  const bool is_member_call = is_nfs_call && list_members && !is_tls_required;
+  if (is_member_call && call.procedure == kListMembersProcedure) {
+    send_record(encode_reply(prefix.xid, ReplyHeader{}, context_.list_members(),
+                             context_.options.member_name));
+    return true;
+  }
+  if (is_member_call && call.procedure == kAwaitPrimaryProcedure) {
+    std::unique_lock lock(mutex_);
+    awaiting_xid_ = prefix.xid;
+    lock.unlock();
+    announce_primary(context_.list_members());
     return true;
   }
   if (!may_start_tls) return false;
 
   const bool is_null_call = is_nfs_call && call.procedure == kNullProcedure;
   const bool is_tls_probe = is_null_call && call.credential.flavor == AuthFlavor::kTls;
-  if (!context_.handler.may_reply() && !(is_tls_probe && list_members)) {
+  if (!context_.get_handler().may_reply() && !(is_tls_probe && list_members)) {
     close_connection();
   } else if (is_tls_probe) {
     start_tls(*policy->tls);
@@ -301,6 +359,10 @@ bool SocketConnection::charge_buffers() {
 
 bool SocketConnection::check_timeouts(TimePoint now) {
   const TransportLimits& limits = context_.options.limits;
+  std::unique_lock lock(mutex_);
+  if (hold_start_time_ && now - *hold_start_time_ > limits.held_output_timeout) return false;
+  if (awaiting_xid_) progress_time_ = now;
+  lock.unlock();
   const Duration idle_time = now - progress_time_;
   if (!is_admitted_ && idle_time > limits.first_request_timeout) {
     return report_drop("no request was admitted in time");

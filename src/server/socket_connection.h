@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -55,6 +56,7 @@ class SocketConnection : public Connection, public std::enable_shared_from_this<
   void prefetch_output() const override { prefetch_object(*this); }
   bool has_unread_input() override;
   void close_connection() override;
+  void hold_record(std::string_view record) override;
   void run_task(std::function<void()>&& task) override {
     scheduler_.schedule_task(std::move(task));
   }
@@ -63,6 +65,11 @@ class SocketConnection : public Connection, public std::enable_shared_from_this<
   [[nodiscard]] uint64_t get_id() const { return id_; }
   /// Valid for the reader until `disconnect`, and for the holder of the write token.
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+
+  /// Sends the held output, if the handler may reply.
+  void release_output();
+  /// Answers a pending kAwaitPrimaryProcedure with `list`, if its sender serves.
+  void announce_primary(const MemberList& list);
 
   /// Takes the write token and calls `write_output`, if there is output and the token is free.
   void write_queued_output();
@@ -115,6 +122,8 @@ class SocketConnection : public Connection, public std::enable_shared_from_this<
   bool is_closing_ = false;
   bool is_disconnected_ = false;
   bool needs_resume_ = false;
+  std::optional<TimePoint> hold_start_time_;  ///< While the output is held.
+  std::optional<uint32_t> awaiting_xid_;      ///< Of an unanswered kAwaitPrimaryProcedure.
   std::string output_;
   std::unique_ptr<TlsState> tls_;
   std::atomic<size_t> output_size_ = 0;  ///< Includes `sending_`. May be read without the mutex.
@@ -125,6 +134,8 @@ class SocketConnection : public Connection, public std::enable_shared_from_this<
 
   // Used by the reader.
   bool is_admitted_ = false;  ///< A record has reached the handler, so the identity is fixed.
+  /// What the peer's MountKey permits: kExchangeDrainsProcedure, or also the calls of a mount.
+  enum class KeyUse : uint8_t { kNone, kGroup, kMount } key_use_ = KeyUse::kNone;
   bool is_input_paused_ = false;
   RecordAssembler assembler_;
   std::string paused_input_;

@@ -1,8 +1,7 @@
 #include "server/transport.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -19,56 +18,68 @@ constexpr size_t kReservedLoopConnectionCount = 2;
 /// Each set's timeouts are checked once in this many ticks.
 constexpr size_t kTimeoutCheckTickCount = 25;
 
-/// Frees the connections of vanished hosts after about five minutes. Accepted sockets inherit it.
-void enable_keepalive(int listener) {
-  const auto set_option = [listener](int level, int option, int value) {
-    setsockopt(listener, level, option, &value, sizeof(value));
-  };
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 120);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 30);
-  set_option(IPPROTO_TCP, TCP_KEEPCNT, 6);
-}
-
 }  // namespace
 
 NetResult<std::unique_ptr<Transport>> Transport::start(TransportOptions options,
                                                        RecordHandler& handler) {
   std::unique_ptr<Transport> transport(new Transport(std::move(options), handler));
-  for (const Endpoint& endpoint : transport->context_.options.listen_endpoints) {
-    if (auto added = transport->add_listener(endpoint); !added) {
-      return tl::make_unexpected(added.error());
-    }
-  }
-  while (transport->loops_.size() <= transport->context_.options.thread_count) {
-    auto connections = ConnectionSet::create(transport->context_);
-    if (!connections) return tl::make_unexpected(connections.error());
-    if (transport->loops_.size() < transport->context_.options.thread_count) {
-      transport->context_.shared_sets.push_back(connections->get());
-    } else {
-      transport->context_.reserved_set = connections->get();
-    }
-    transport->loops_.push_back(std::make_unique<EventLoop>(std::move(*connections)));
-  }
-  for (size_t index = 0; index < transport->loops_.size(); ++index) {
-    transport->loops_[index]->start(transport->loops_, index);
-  }
-  transport->acceptor_ = std::jthread(
-      [self = transport.get()](const std::stop_token& token) { self->run_acceptor(token); });
-  return transport;
+  return transport->open_listeners(/*includes_unix_sockets=*/true)
+      .and_then([&] { return transport->start_loops(); })
+      .map([&] { return std::move(transport); });
+}
+
+NetResult<std::unique_ptr<Transport>> Transport::start_standby(TransportOptions options,
+                                                               RecordHandler& handler) {
+  std::unique_ptr<Transport> transport(new Transport(std::move(options), handler));
+  return transport->open_listeners(/*includes_unix_sockets=*/false)
+      .and_then([&] { return transport->start_loops(); })
+      .map([&] { return std::move(transport); });
 }
 
 Transport::Transport(TransportOptions options, RecordHandler& handler)
-    : context_(std::move(options), handler) {}
+    : context_(std::move(options), handler),
+      listeners_(context_.options.listen_endpoints.size()),
+      endpoints_(context_.options.listen_endpoints) {}
 
 Transport::~Transport() { stop(); }
 
+NetResult<void> Transport::start_loops() {
+  acceptor_wakeup_.reset(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!acceptor_wakeup_) return make_system_error(errno, "cannot create an eventfd");
+  while (loops_.size() <= context_.options.thread_count) {
+    auto connections = ConnectionSet::create(context_);
+    if (!connections) return tl::make_unexpected(connections.error());
+    if (loops_.size() < context_.options.thread_count) {
+      context_.shared_sets.push_back(connections->get());
+    } else {
+      context_.reserved_set = connections->get();
+    }
+    loops_.push_back(std::make_unique<EventLoop>(std::move(*connections)));
+  }
+  for (size_t index = 0; index < loops_.size(); ++index) loops_[index]->start(loops_, index);
+  start_acceptor();
+  return {};
+}
+
+void Transport::start_acceptor() {
+  eventfd_t count = 0;
+  eventfd_read(acceptor_wakeup_.get(), &count);
+  acceptor_ = std::jthread([this](const std::stop_token& stop_token) { run_acceptor(stop_token); });
+}
+
+NetResult<void> Transport::promote(RecordHandler& handler) {
+  acceptor_ = {};
+  return open_listeners(/*includes_unix_sockets=*/true).map([&] {
+    context_.set_handler(handler);
+    start_acceptor();
+  });
+}
+
 void Transport::stop() {
-  acceptor_.request_stop();
-  // This also wakes the acceptor.
-  for (const UniqueFd& listener : listeners_) shutdown(listener.get(), SHUT_RDWR);
-  if (acceptor_.joinable()) acceptor_.join();
+  acceptor_ = {};
   for (size_t index = 0; index < listeners_.size(); ++index) {
+    if (!listeners_[index]) continue;
+    shutdown(listeners_[index].get(), SHUT_RDWR);  // A child process may have a duplicate.
     if (endpoints_[index].is_unix()) unlink(endpoints_[index].unix_path.c_str());
   }
   listeners_.clear();
@@ -76,40 +87,55 @@ void Transport::stop() {
   for (const auto& loop : loops_) loop->get_connections().disconnect_all();
 }
 
-NetResult<void> Transport::add_listener(const Endpoint& endpoint) {
-  auto listener = listen_on(endpoint);
-  if (!listener) return tl::make_unexpected(listener.error());
-  if (endpoint.is_unix()) {
-    chmod(endpoint.unix_path.c_str(), 0660);
-  } else {
-    enable_keepalive(listener->get());
+NetResult<void> Transport::open_listeners(bool includes_unix_sockets) {
+  for (size_t index = 0; index < listeners_.size(); ++index) {
+    Endpoint& endpoint = endpoints_[index];
+    if (listeners_[index] || (endpoint.is_unix() && !includes_unix_sockets)) continue;
+    auto listener = listen_on(endpoint);
+    if (!listener) return tl::make_unexpected(listener.error());
+    if (endpoint.is_unix()) {
+      chmod(endpoint.unix_path.c_str(), 0660);
+    } else {
+      // Frees the connections of vanished hosts after five minutes. Accepted sockets inherit it.
+      enable_keepalive(listener->get(), std::chrono::seconds{120}, std::chrono::seconds{30}, 6);
+    }
+    endpoint = get_local_endpoint(listener->get());
+    listeners_[index] = std::move(*listener);
   }
-  endpoints_.push_back(get_local_endpoint(listener->get()));
-  listeners_.push_back(std::move(*listener));
   return {};
 }
 
 void Transport::run_acceptor(const std::stop_token& stop_token) {
   pthread_setname_np(pthread_self(), "rangefs-accept");
-  std::vector<pollfd> entries;
-  entries.reserve(listeners_.size());
-  for (const UniqueFd& listener : listeners_) entries.push_back({listener.get(), POLLIN, 0});
+  const std::stop_callback on_stop(stop_token,
+                                   [this] { eventfd_write(acceptor_wakeup_.get(), 1); });
+  RecordHandler& handler = context_.get_handler();
+  std::vector<pollfd> entries = {{acceptor_wakeup_.get(), POLLIN, 0}};
+  for (const UniqueFd& listener : listeners_) {
+    if (listener) entries.push_back({listener.get(), POLLIN, 0});
+  }
+  std::span<pollfd> polled_entries;
   TimePoint next_tick_time;
   size_t tick_count = 0;
   while (!stop_token.stop_requested()) {
     const TimePoint now = BootClock::now();
+    if (context_.has_lease_waiters && handler.may_reply()) {
+      context_.has_lease_waiters = false;
+      for (const auto& loop : loops_) loop->get_connections().resume_lease_waiters();
+    }
     if (now >= next_tick_time) {
       // Any shared loop reads for all others. Without one, no client can connect or renew.
       if (!std::all_of(loops_.begin(), loops_.end() - 1,
                        [&](const auto& loop) { return loop->is_blocked(now); })) {
-        context_.handler.advance_time(now);
+        handler.advance_time(now);
       }
       next_tick_time = now + kTickInterval;
       check_loops(++tick_count, now);
+      polled_entries = std::span{entries}.first(handler.poll_acceptance(now) ? entries.size() : 1);
     }
     const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(next_tick_time - now);
-    if (poll(entries.data(), entries.size(), timeout.count()) <= 0) continue;
-    for (const pollfd& entry : entries) {
+    if (poll(polled_entries.data(), polled_entries.size(), timeout.count()) <= 0) continue;
+    for (const pollfd& entry : polled_entries.subspan(1)) {
       if (entry.revents == 0 || stop_token.stop_requested()) continue;
       if (!accept_connections(entry.fd)) std::this_thread::sleep_for(timeout);
     }

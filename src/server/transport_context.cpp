@@ -4,6 +4,14 @@
 
 namespace rangefs {
 
+MemberList TransportContext::list_members() const {
+  // In this order, a member that serves never reports an epoch before its own.
+  const bool is_serving = get_handler().may_reply();
+  MemberList list = options.list_members();
+  list.is_serving = is_serving;
+  return list;
+}
+
 bool TransportContext::admit_peer(const SocketAddress& peer) {
   const TransportLimits& limits = options.limits;
   const bool is_local = is_local_address(peer);

@@ -16,7 +16,12 @@ class ConnectionSet;
 class TransportContext {
  public:
   TransportContext(TransportOptions options, RecordHandler& handler)
-      : options(std::move(options)), handler(handler) {}
+      : options(std::move(options)), handler_(&handler) {}
+
+  [[nodiscard]] RecordHandler& get_handler() const { return *handler_; }
+  void set_handler(RecordHandler& handler) { handler_ = &handler; }
+  /// The result of kListMembersProcedure. Precondition: `options.list_members` is set.
+  [[nodiscard]] MemberList list_members() const;
 
   /// Counts a connection from `peer`. Returns false, and logs why, if it must be refused.
   bool admit_peer(const SocketAddress& peer);
@@ -24,8 +29,9 @@ class TransportContext {
   void release_peer(const SocketAddress& peer);
 
   const TransportOptions options;
-  RecordHandler& handler;
   TransportStatistics statistics;
+  /// Some connection may wait for `RecordHandler::may_reply`. Set after its state has changed.
+  std::atomic<bool> has_lease_waiters = false;
   ThrottledLog drop_log;
   // Constant once there is a connection.
   std::vector<ConnectionSet*> shared_sets;
@@ -34,7 +40,8 @@ class TransportContext {
  private:
   bool refuse_peer(const SocketAddress& peer, std::string_view reason);
 
-  ThrottledLog refusal_log_;
+  alignas(64) std::atomic<RecordHandler*> handler_;
+  alignas(64) ThrottledLog refusal_log_;
   std::mutex mutex_;
   absl::flat_hash_map<std::string, size_t> connection_counts_by_host_;
 };

@@ -13,6 +13,7 @@
 #include "net/address.h"
 #include "net/mount_key.h"
 #include "state/model/connection.h"
+#include "wire/drain_exchange_types.h"
 #include "wire/member_list.h"
 
 namespace rangefs {
@@ -28,6 +29,8 @@ class RecordHandler {
   /// While this is false, the transport does not answer NULL: a load balancer would take the reply
   /// for a healthy server.
   [[nodiscard]] virtual bool may_reply() const { return true; }
+  /// While this is false, new connections wait in the kernel. Called at each tick, on one thread.
+  [[nodiscard]] virtual bool poll_acceptance(TimePoint /*now*/) { return true; }
 };
 
 /// Exceeding a limit closes a connection. That loses no state: the client reconnects and resends.
@@ -42,6 +45,9 @@ struct TransportLimits {
   Duration stall_timeout = std::chrono::seconds{2};
   /// From the accept to the first admitted request, including any TLS handshake.
   Duration first_request_timeout = std::chrono::seconds{30};
+  /// For `Connection::hold_record`. A longer lapse of the lease probably ends in a failover, which
+  /// some clients notice only when their connection closes.
+  Duration held_output_timeout = std::chrono::milliseconds{400};
 };
 
 struct TransportOptions {
@@ -52,8 +58,11 @@ struct TransportOptions {
   TransportLimits limits;
   /// Set on the members of a replica group. Runs on an event loop, which sets `is_serving` itself.
   std::function<MemberList()> list_members;
+  std::string member_name;  ///< Set with `list_members`.
   /// A peer with this key, or one of `MountHosts`, needs no certificate and no client rule.
   std::optional<MountKey> mount_key;
+  /// For kExchangeDrainsProcedure. Runs on an event loop. Set with `mount_key`, or not at all.
+  std::function<std::optional<ExchangeResult>(const ExchangeArgs&)> exchange_drains;
   /// If set, gets the size of each send. Must not block.
   std::function<void(size_t)> on_send;
 };

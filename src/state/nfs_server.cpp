@@ -7,8 +7,10 @@
 #include "state/model/file_waits.h"
 #include "state/mutation/audit_records.h"
 #include "state/operations/compound_runner.h"
+#include "state/recovery/bounds_updates.h"
 #include "state/recovery/call_records.h"
 #include "state/recovery/grace.h"
+#include "state/recovery/inherited_directory_leases.h"
 #include "state/recovery/restore_marks.h"
 #include "state/session/callbacks.h"
 #include "state/session/leases.h"
@@ -46,6 +48,13 @@ void NfsServer::set_restore_mark(FileId file_id, bool is_marked) {
 }
 
 std::vector<FileId> NfsServer::list_restore_marks() { return rangefs::list_restore_marks(*state_); }
+
+bool NfsServer::revoke_orphan_holders(TimePoint now) {
+  EventContext context{*state_, now};
+  const bool frees_orphan = rangefs::revoke_orphan_holders(context);
+  context.run_deferred_work();
+  return frees_orphan;
+}
 
 NfsServer::~NfsServer() {
   {
@@ -145,6 +154,13 @@ TimePoint NfsServer::expire_directory_caches() {
   const std::scoped_lock lock{state_->namespace_mutex};
   return state_->directory_caches.end_epochs();
 }
+
+void NfsServer::trim_reclaim_bounds(std::function<void()> on_durable) {
+  state_->files.visit_files([this](FileState& file) { trim_all_bounds(*state_, file); });
+  state_->store.call_when_durable(state_->store.get_last_position(), std::move(on_durable));
+}
+
+void NfsServer::record_leased_directories() { rangefs::record_leased_directories(*state_); }
 
 bool NfsServer::recall_file(FileId file_id, Duration holdoff, TimePoint now) {
   EventContext context{*state_, now};

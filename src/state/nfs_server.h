@@ -17,6 +17,7 @@
 
 namespace rangefs {
 
+class ActivitySample;
 struct ServerState;
 
 /// By the names of a path.
@@ -68,6 +69,13 @@ class NfsServer {
   /// Call after changing a directory directly in the store. Returns the time from which every
   /// client sees the change.
   [[nodiscard]] TimePoint expire_directory_caches();
+  /// Spares the next instance its wait for all others. Precondition: `may_reply` is false for good.
+  void record_leased_directories();
+
+  /// Call before a planned restart or switchover, so that the clients that miss it block as few
+  /// bytes as possible. Visits all files, and is safe at any time. `on_durable` is a store
+  /// callback.
+  void trim_reclaim_bounds(std::function<void()> on_durable = [] {});
 
   /// Starts a recall if the file is delegated, and delegates it to nobody for `holdoff`.
   /// Returns whether it was delegated.
@@ -99,11 +107,41 @@ class NfsServer {
   /// Replaces the fences that `group` owns. `fence_ids` is sorted.
   void import_fences(const std::string& group, std::span<const uint64_t> fence_ids);
 
+  // The drains of Linux clients; see state/linux_compat/host_drains.h and peer_drains.h.
+  /// Call before the first request. `on_work` runs, under a mutex of the server, for each new
+  /// request and each new host. With `registers_hosts`, a new host waits for `confirm_hosts`.
+  void set_peer_work_handler(std::function<void()> on_work, bool registers_hosts);
+  [[nodiscard]] bool has_unregistered_hosts() const;
+  /// The sorted fence IDs of all hosts that may have a session.
+  [[nodiscard]] std::vector<uint64_t> list_hosts() const;
+  /// Call once the root group has `fence_ids`, a result of `list_hosts`.
+  void confirm_hosts(std::span<const uint64_t> fence_ids);
+  /// This group's unconfirmed requests. Each stays the same until it is confirmed.
+  [[nodiscard]] std::vector<DrainRequest> list_peer_drains();
+  /// Call once every peer group has served `request`.
+  void confirm_peer_drain(const DrainRequest& request);
+  /// For another group's request. Returns the serial for `settle_drain`.
+  uint64_t request_drain(uint64_t fence_id);
+  /// Returns whether the drain has ended. Refuses the changes of a host that is silent for a lease.
+  [[nodiscard]] bool settle_drain(uint64_t fence_id, uint64_t serial);
+
+  // The recalls of mounts' change leases; see state/session/change_leases.h.
+  /// This group's unconfirmed notices.
+  [[nodiscard]] std::vector<LeaseNotice> list_lease_notices() const;
+  /// Call once every group that was in the volume map after the listing has applied the notice.
+  void confirm_lease_notice(uint64_t notice_id);
+  /// For another group's notice.
+  void apply_lease_notice(const LeaseNotice& notice);
+
   /// See state/recovery/restore_marks.h.
   void set_restore_mark(FileId file_id, bool is_marked);
   [[nodiscard]] std::vector<FileId> list_restore_marks();
+  /// See state/arbitration/holders.h. The orphans are freed when it returns.
+  bool revoke_orphan_holders(TimePoint now);
 
   [[nodiscard]] ServerStatistics get_statistics() const;
+  /// See `ActivitySampler::start_sample`.
+  [[nodiscard]] std::shared_ptr<ActivitySample> start_activity_sample();
   [[nodiscard]] GraceReport get_grace_report() const;
   [[nodiscard]] FileReport describe_file(FileId file_id) const;
   /// These visit all state, one mutex at a time: call them off the event loops.

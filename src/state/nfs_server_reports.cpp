@@ -42,6 +42,10 @@ ClientReport describe_client(Client& client, LeaseTime now) {
 
 ServerStatistics NfsServer::get_statistics() const { return state_->statistics.compute_totals(); }
 
+std::shared_ptr<ActivitySample> NfsServer::start_activity_sample() {
+  return state_->activity_sampler.start_sample();
+}
+
 GraceReport NfsServer::get_grace_report() const {
   GraceReport report{.waiting_file_count = static_cast<size_t>(get_statistics().files_in_grace)};
   {
@@ -54,6 +58,7 @@ GraceReport NfsServer::get_grace_report() const {
       report.missing_clients.push_back(recovery->name);
     }
   }
+  std::ranges::sort(report.missing_clients, {}, &ClientName::owner);
   for (const auto& client : list_confirmed_clients(*state_)) {
     const std::scoped_lock lock{client->mutex};
     if (client->recovery && !client->is_reclaim_complete)
@@ -76,8 +81,12 @@ FileReport NfsServer::describe_file(FileId file_id) const {
   }
   for (const HeldLock& lock : file->locks.list_locks()) {
     const LockOwner& owner = file->lock_owners.at(lock.owner);
-    report.locks.push_back(
-        {owner.holder->client->name, owner.name, lock.range, lock.kind, {}, owner.get_party().uid});
+    report.locks.push_back({owner.holder->client->name,
+                            owner.name,
+                            lock.range,
+                            lock.kind,
+                            {},
+                            owner.get_identity().uid});
   }
   for (const LockWaiter& waiter : file->lock_waiters) {
     report.lock_waiters.push_back({waiter.client->name, waiter.owner, waiter.range, waiter.kind,

@@ -15,7 +15,7 @@ namespace {
 constexpr Duration kRevocationResendInterval = std::chrono::seconds{1};
 constexpr Duration kProbeTimeout = std::chrono::seconds{2};
 
-void set_holder(CurrentWait& wait, Party party, Client& client, LeaseTime now,
+void set_holder(CurrentWait& wait, LockOwnerIdentity party, Client& client, LeaseTime now,
                 Duration min_silence) {
   wait.holder = std::move(party);
   const std::scoped_lock lock{client.mutex};
@@ -29,7 +29,7 @@ bool probe_for_silence(ServerState& server, Client& client) {
   const LeaseTime now = server.get_lease_time();
   {
     const std::scoped_lock lock{client.mutex};
-    if (!client.is_write_through || client.executing_count > 0 ||
+    if (!client.is_rangefs_library || client.executing_count > 0 ||
         now - client.contact_time < kProbeTimeout) {
       return false;
     }
@@ -55,7 +55,7 @@ CurrentWait describe_lock_wait(ServerState& server, const FileState& file, const
   if (const auto conflict = file.locks.find_conflict({owner_id, waiter.range, waiter.kind})) {
     const LockOwner& owner = file.lock_owners.at(conflict->owner);
     // An idle client renews its lease three times a lease.
-    set_holder(wait, owner.get_party(), *owner.holder->client, server.get_lease_time(),
+    set_holder(wait, owner.get_identity(), *owner.holder->client, server.get_lease_time(),
                Duration{server.options.lease} / 2);
     wait.is_holder_silent |= probe_for_silence(server, *owner.holder->client);
   }
@@ -96,7 +96,7 @@ std::vector<std::pair<FileId, std::string>> list_process_owners(ServerState& ser
   std::vector<FileId> file_ids;
   {
     const std::scoped_lock lock{client.mutex};
-    for (const auto& [file_id, access] : client.files) file_ids.push_back(file_id);
+    for (const auto& [file_id, record] : client.files) file_ids.push_back(file_id);
   }
   std::vector<std::pair<FileId, std::string>> owners;
   for (const FileId file_id : file_ids) {

@@ -60,6 +60,8 @@ class Disk {
 
   /// Names the disk in messages.
   [[nodiscard]] virtual std::string get_name() const = 0;
+  /// If true, the log cannot be written.
+  [[nodiscard]] virtual bool is_read_only() const { return false; }
   /// Fills `total_bytes`, `available_bytes` and `available_file_count`.
   virtual IoResult<SpaceUsage> query_space() = 0;
   /// Sets the size of a file whose only purpose is to hold space that can be released later.
@@ -106,6 +108,13 @@ class Disk {
   virtual IoResult<> append_checkpoint(std::string_view record) = 0;
   /// Atomically and durably makes `record` the only one.
   virtual IoResult<> replace_checkpoints(std::string_view record) = 0;
+  /// Starts or continues a second sequence of records, which a start ignores. A failure discards
+  /// that sequence, as do `read_checkpoints` and `replace_checkpoints`. The calls that would
+  /// continue it then fail with kWouldBlock.
+  virtual IoResult<> stage_checkpoint(std::string_view record, bool is_first) = 0;
+  /// Atomically and durably makes the staged records the only ones. If it fails with kNoSpace or
+  /// kWouldBlock, it has discarded them instead.
+  virtual IoResult<> commit_staged_checkpoints() = 0;
   /// Durably makes earlier releases refuse the store, as each checkpoint does too. Precondition:
   /// `read_checkpoints` has visited a record, or `replace_checkpoints` has succeeded.
   virtual IoResult<> raise_format_version() { return {}; }

@@ -32,8 +32,11 @@ constexpr MetadataKey make_epoch_key(uint64_t epoch) {
 /// Absent unless the row is one of `make_epoch_key`.
 std::optional<EpochId> decode_epoch_row(const MetadataKey& key, std::string_view value);
 inline constexpr uint64_t kSymlinkChildId = 1;
+/// The child IDs above it are the cookies of directory entries.
+inline constexpr uint64_t kExtensionChildId = 2;
 
-/// The row of the FileMetadata; with a `child_id`, of the symlink target or of an EntryRow.
+/// The row of the FileMetadata; with a `child_id`, of the symlink target, the ExtensionRow or an
+/// EntryRow.
 constexpr MetadataKey make_file_key(FileId file_id, uint64_t child_id = 0) {
   return {MetadataTable::kFiles, file_id, child_id};
 }

@@ -40,8 +40,10 @@ struct StoreOptions {
   /// After this many new old versions, those that snapshots need move to the history files.
   uint64_t archive_threshold = 4096;
   /// The files share this many block pointers that wait in memory before they enter an index node.
-  /// Each gets 32 to 256. More of them mean fewer nodes to write for scattered updates.
-  size_t recent_entry_budget = size_t{1} << 20;
+  /// Each gets 32 to 320. More of them mean fewer nodes to write for scattered updates.
+  size_t recent_entry_budget = size_t{13} << 20;
+  /// Checkpoint records are compacted in steps of this size, between which writes are applied.
+  size_t compaction_slice_bytes = size_t{1} << 20;
   /// For salvage: recovery stops at a corrupt frame instead of failing. Only for a standby without
   /// threads whose tasks never run, so that the disk stays as it is.
   bool ignores_log_corruption = false;
@@ -59,13 +61,14 @@ struct StoreOptions {
 
 /// The background work of a store, in pipeline order.
 enum class StoreTask : uint8_t {
-  kWriteLog,    ///< Seals a batch, passes it to the batch listener and writes it.
+  kWriteLog,    ///< Seals a batch and writes it.
   kSyncLog,     ///< Makes the written batch durable.
-  kCallbacks,   ///< Runs callbacks of `call_when_durable` and `call_when_writable` that are due.
-  kPrefetch,    ///< Serves one `prefetch_range`.
+  kCallbacks,   ///< Runs the callbacks that are due: of durability, of room, and of queued writes.
+  kPrefetch,    ///< Serves one `prefetch_range` or `browse_snapshots`.
   kApply,       ///< Copies durable batches to the block pool.
   kCheckpoint,  ///< If one is due: syncs the pool, commits a checkpoint and frees log space.
-                ///< Otherwise one step of log growth, snapshot deletion, migration or repair.
+                ///< Otherwise one step of log growth, snapshot deletion, migration, repair or
+                ///< accounting.
 };
 inline constexpr std::array kStoreTasks = {StoreTask::kWriteLog,  StoreTask::kSyncLog,
                                            StoreTask::kCallbacks, StoreTask::kPrefetch,

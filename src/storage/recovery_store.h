@@ -28,7 +28,8 @@ struct CallRecord {
   int64_t time_seconds = 0;
 };
 
-using EncodedRows = absl::btree_map<RowKey, std::string>;
+/// In key order.
+using EncodedRows = std::vector<std::pair<RowKey, std::string>>;
 
 /// What a server needs to recover after a restart: the tables of schema/tables.h, the lease period
 /// and the orphans. Its mutations change no file that has a name, and are accepted even when writes
@@ -36,15 +37,15 @@ using EncodedRows = absl::btree_map<RowKey, std::string>;
 class RecoveryStore : public StoreReader {
  public:
   /// Creates or replaces the row, and keeps its children. Does nothing for a child whose parent
-  /// does not exist.
+  /// does not exist. Use `starts_sync` if a reply will wait for the row, but first waits for
+  /// something else.
   template <typename Row>
-  LogPosition put_row(RowKey key, const Row& row) {
+  LogPosition put_row(RowKey key, const Row& row, bool starts_sync = false) {
     RANGEFS_CHECK((key.child_id != 0) == ChildRow<Row>);
     thread_local XdrWriter value;
     value.truncate(0);
     value(row);
-    return put_encoded_row(
-        make_row_key<Row>(key), value.get_bytes(), requires { requires Row::kStartsSync; });
+    return put_encoded_row(make_row_key<Row>(key), value.get_bytes(), starts_sync);
   }
   /// Also erases the row's children, atomically.
   template <typename Row>
@@ -60,15 +61,18 @@ class RecoveryStore : public StoreReader {
   /// In key order. Includes the rows that `convert_legacy_records` will put.
   template <typename Row>
   [[nodiscard]] std::vector<KeyedRow<Row>> list_rows() const {
+    const EncodedRows encoded_rows = list_encoded_rows(Row::kTable, ChildRow<Row>);
     std::vector<KeyedRow<Row>> rows;
-    for (const auto& [key, value] : list_encoded_rows(Row::kTable, ChildRow<Row>)) {
+    rows.reserve(encoded_rows.size());
+    for (const auto& [key, value] : encoded_rows) {
       rows.push_back({key, XdrReader{value}.read_value<Row>()});
     }
     return rows;
   }
 
   /// Moves the records of format versions 1 to 4 into their tables, and returns whether there were
-  /// any. Must precede `put_row`, `erase_row` and `find_row`. A standalone store does it when it
+  /// any. Also starts the exact accounting of blocks. Must precede `put_row`, `erase_row`,
+  /// `find_row` and changes of data. A standalone store does it when it
   /// opens. These are mutations, which a replica of version 0.4.0 cannot apply, so a primary does
   /// it when it starts to serve.
   virtual bool convert_legacy_records() = 0;
@@ -89,6 +93,10 @@ class RecoveryStore : public StoreReader {
   /// Does nothing unless the file is an orphan.
   virtual void delete_orphan(FileId file_id) = 0;
   [[nodiscard]] virtual std::vector<FileId> list_orphans() const = 0;
+  /// An exempt orphan counts for no quota, until it grows or the store is opened again.
+  virtual void set_quota_exemption(FileId orphan_id, bool is_exempt) = 0;
+  /// The orphans that count for a quota that has refused a change since the previous call.
+  virtual std::vector<FileId> take_blocking_orphans() = 0;
 
  private:
   virtual LogPosition put_encoded_row(const MetadataKey& key, std::string_view value,

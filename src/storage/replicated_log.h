@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <stop_token>
 
+#include "base/time.h"
 #include "storage/store_view.h"
 
 namespace rangefs {
@@ -53,16 +55,23 @@ class ReplicatedLog {
   /// On a standby, reports that `position` is committed. Later mutations stay out of
   /// checkpoints, and so within reach of `rewind_store`, while they fit half of the log.
   virtual void set_replicated_position(LogPosition position) = 0;
+  /// On a primary: `set_replicated_position(position)`, and makes the mutations up to
+  /// `remote_position` durable even if the local disk lacks them.
+  virtual void set_commit_positions(LogPosition position, LogPosition remote_position) = 0;
+  /// Likewise, and runs the callbacks that are then due on the calling thread, which saves a
+  /// handoff.
+  virtual void complete_commits(LogPosition position, LogPosition remote_position) = 0;
   /// Makes the store refuse writes, as on a full disk, while its blocks take `byte_count`.
   virtual void set_pool_limit(uint64_t byte_count) = 0;
   /// If this log left the epoch of `position`, or skipped it, before reaching `position`: the last
   /// position before that. Another log's mutations after it can never be committed.
   [[nodiscard]] virtual std::optional<LogPosition> find_fork_position(LogPosition position) = 0;
-  /// `listener` gets each batch in order, on a store thread, just before the local write starts.
-  /// It must not block or call `set_batch_listener`. After this call the previous one never runs.
-  virtual void set_batch_listener(std::function<void(const LogBatch&)> listener) = 0;
-  /// The mutations that follow `cursor`, among those that have reached the listener; empty if
-  /// there are none yet. Fails with kNotInLog if `cursor` is too old or from another history.
+  /// Blocks until a mutation after `position` is awaited or is being written, but not until the
+  /// local disk has finished its previous write.
+  virtual void wait_for_batch(LogPosition position, Duration timeout,
+                              const std::stop_token& stop_token) = 0;
+  /// Some mutations that follow `cursor`, whether or not they are written; empty if there are none.
+  /// Fails with kNotInLog if `cursor` is too old or from another history.
   virtual IoResult<LogBatch> read_batch(const LogCursor& cursor) = 0;
   /// On a standby: appends `LogBatch::bytes` and returns the new last position, which the caller
   /// acknowledges from `call_when_durable`. Changes nothing if it fails: with kNotInLog if the

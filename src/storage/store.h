@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/quota_store.h"
 #include "storage/recovery_store.h"
 
 namespace rangefs {
@@ -8,14 +9,17 @@ namespace rangefs {
 ///
 /// A mutation is atomic and visible at once; it survives a crash once its position is durable, as
 /// does every earlier mutation. The store checks no permissions and does not validate names.
-class Store : public RecoveryStore {
+class Store : public RecoveryStore, public QuotaStore {
  public:
   virtual StoreResult<CreatedFile> create_file(FileId directory_id, std::string_view name,
                                                const NewFile& file,
                                                const CallRecord* call = nullptr) = 0;
+  /// Fails with kCrossVolume if the link would bring the file into a tree with a quota, unless
+  /// `may_enter_trees` is set. The file must then fit in that quota.
   virtual StoreResult<LogPosition> link_file(FileId file_id, FileId directory_id,
                                              std::string_view name,
-                                             const CallRecord* call = nullptr) = 0;
+                                             const CallRecord* call = nullptr,
+                                             bool may_enter_trees = false) = 0;
   /// Removes a name or an empty directory. A regular file that loses its last name, here or in
   /// `rename_entry`, remains as an orphan with `link_count` 0 until `delete_orphan`.
   virtual StoreResult<LogPosition> remove_entry(FileId directory_id, std::string_view name,
@@ -28,12 +32,20 @@ class Store : public RecoveryStore {
   virtual StoreResult<LogPosition> update_metadata(FileId file_id, const MetadataUpdate& update,
                                                    const CallRecord* call = nullptr) = 0;
 
-  /// Returns kWouldBlock while the write buffer is full: call `call_when_writable` and retry.
+  /// Returns kWouldBlock while the store is behind, or other writes are queued: see `queue_write`.
   /// The file gets `times`, or the current time if that is null.
   virtual StoreResult<LogPosition> write_file(FileId file_id, uint64_t offset,
                                               std::string_view data,
                                               const CallRecord* call = nullptr,
                                               const WriteTimes* times = nullptr) = 0;
+  /// After kWouldBlock: runs `callback` once, on a store thread, when the writes that were queued
+  /// earlier have been admitted and this one fits. Retry it then, whole or in ascending parts.
+  virtual void queue_write(FileId file_id, DataExtent range, std::function<void()> callback) = 0;
+  /// Adds the holes of the range to `space_used`, so that no quota refuses a write to them, but
+  /// stores no block. If that extends the file, it also gets `extended_mode`.
+  virtual StoreResult<LogPosition> allocate_range(FileId file_id, DataExtent range,
+                                                  std::optional<uint32_t> extended_mode = {},
+                                                  const CallRecord* call = nullptr) = 0;
   /// Makes the part of the range that is within the file a hole. Like a truncation, it is accepted
   /// on a full disk while a few new blocks still fit; a truncation to size 0 always is.
   virtual StoreResult<LogPosition> deallocate_range(FileId file_id, DataExtent range,

@@ -9,6 +9,8 @@
 
 namespace rangefs {
 
+class SnapshotBrowser;
+
 /// The calls of a Store that change nothing.
 ///
 /// Thread-safe. No call waits for the disk, and no call runs a callback before it returns, so a
@@ -24,6 +26,8 @@ class StoreReader {
   /// The wall-clock time that the store uses for timestamps.
   [[nodiscard]] virtual Timestamp get_current_time() const = 0;
   [[nodiscard]] virtual SpaceUsage get_space_usage() const = 0;
+  /// The same, within the tightest quota of the file's trees and of the user.
+  [[nodiscard]] virtual SpaceUsage get_usable_space(FileId file_id, uint32_t uid) = 0;
 
   /// Called for nearly every request, from every thread: takes no store-wide lock.
   [[nodiscard]] virtual StoreResult<FileMetadata> get_metadata(FileId file_id) const = 0;
@@ -33,6 +37,8 @@ class StoreReader {
   [[nodiscard]] virtual StoreResult<std::vector<StoredEntry>> list_directory(
       FileId directory_id, uint64_t cookie, size_t max_count) const = 0;
   [[nodiscard]] virtual StoreResult<std::string> read_symlink(FileId file_id) const = 0;
+  [[nodiscard]] virtual StoreResult<ExtendedAttributes> get_extended_attributes(
+      FileId file_id) const = 0;
   /// Passes the path of each link of the file to `visit`, until that returns false: such as "/a/b",
   /// or "/" for the root. An orphan or an unknown file has none. Takes no store-wide lock, so a
   /// concurrent rename may show under both names. A `max_size` cuts each path to that many bytes,
@@ -68,9 +74,13 @@ class StoreReader {
                                                                    uint64_t since_change,
                                                                    size_t max_count) = 0;
 
+  /// Runs `task` once, on a store thread, where it may wait for the disk. If the store stops first,
+  /// it is destroyed uncalled.
+  virtual void browse_snapshots(std::function<void(SnapshotBrowser&)> task) = 0;
+
   /// Whether the mutation at `position`, and so each earlier one, has survived all crashes since.
   [[nodiscard]] virtual bool has_ancestor(LogPosition position) const = 0;
-  /// Runs `callback` once, on a store thread, when a retry of a write can make progress.
+  /// Runs `callback` once, on a store thread, when the log has room for writes.
   virtual void call_when_writable(std::function<void()> callback) = 0;
   /// The position of the latest mutation.
   [[nodiscard]] virtual LogPosition get_last_position() const = 0;

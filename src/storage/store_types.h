@@ -1,10 +1,13 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <tl/expected.hpp>
+
+#include "base/file_security.h"
 
 namespace rangefs {
 
@@ -37,10 +40,28 @@ struct WriteTimes {
   Timestamp change_time;
 };
 
+struct FileAcls {
+  Acl access_acl;  ///< If there is one, it is extended and agrees with the file's mode.
+  Acl default_acl;
+
+  bool operator==(const FileAcls&) const = default;
+  /// They are not in the row of the FileMetadata: see storage/extension_row.h.
+  static void code_fields(auto& /*coder*/, auto& /*self*/) {}
+};
+
+/// The values of a file's "user." attributes, by their names without that prefix.
+using ExtendedAttributes = std::map<std::string, std::string, std::less<>>;
+/// What `attributes` count toward the two limits below.
+[[nodiscard]] size_t get_charged_size(const ExtendedAttributes& attributes);
+/// For one file.
+inline constexpr size_t kMaxExtendedAttributesSize = size_t{64} << 10;
+/// For a store, which keeps them in memory.
+inline constexpr size_t kMaxTotalExtendedAttributesSize = size_t{256} << 20;
+
 struct FileMetadata {
   FileId file_id = 0;
   uint64_t generation = 0;  ///< Random: makes the filehandle unguessable. 0 for the root.
-  FileId parent_id = 0;     ///< For directories. The root is its own parent.
+  FileId parent_id = 0;     ///< For directories and orphans. The root is its own parent.
   uint32_t volume_id = 0;   ///< Inherited from the parent directory. 0 for the root.
   FileType type = FileType::kRegular;
   uint32_t mode = 0;
@@ -56,7 +77,12 @@ struct FileMetadata {
   Timestamp access_time;
   Timestamp modify_time;
   Timestamp change_time;
+  FileAcls acls;
 };
+
+inline FileSecurity get_security(const FileMetadata& file) {
+  return {file.mode, file.uid, file.gid, file.acls.access_acl};
+}
 
 struct MetadataUpdate {
   std::optional<uint32_t> mode;
@@ -65,7 +91,14 @@ struct MetadataUpdate {
   std::optional<uint64_t> size;  ///< Also sets `modify_time` to now, unless that is given.
   std::optional<Timestamp> access_time;
   std::optional<Timestamp> modify_time;
+  /// An empty Acl removes the file's. Any other overrides the permission bits of `mode`.
+  std::optional<Acl> access_acl;
+  std::optional<Acl> default_acl;
+  std::optional<ExtendedAttributes> extended_attributes;  ///< Replace all of the file's.
 };
+
+/// Gives `file` the mode, the owners and the ACLs that it has after `update`.
+void apply_security_update(const MetadataUpdate& update, FileMetadata& file);
 
 struct NewFile {
   FileType type = FileType::kRegular;
@@ -75,6 +108,8 @@ struct NewFile {
   uint32_t device_minor = 0;
   uint64_t create_verifier = 0;
   std::optional<uint32_t> volume_id;  ///< Makes a new directory the root of this volume.
+  bool ignores_quotas = false;
+  uint32_t umask = 0;  ///< For `authorize_creation`. The store ignores it.
 };
 
 enum class StoreError : uint8_t {
@@ -85,10 +120,11 @@ enum class StoreError : uint8_t {
   kIsDirectory,
   kNotEmpty,
   kInvalid,      ///< For example, renaming a directory into its own subtree.
-  kCrossVolume,  ///< A link or rename between volumes, or of a volume's root.
+  kCrossVolume,  ///< A link or rename between volumes or quota trees, or of a volume's root.
   kTooManyLinks,
   kFileTooLarge,
   kNoSpace,
+  kQuotaExceeded,
   kIo,
   kWouldBlock,  ///< Nothing was done. See `read_file` and `write_file`.
 };
@@ -113,9 +149,17 @@ struct DataExtent {
   bool operator==(const DataExtent&) const = default;
 };
 
+struct NamedSnapshot {
+  LogPosition position = 0;  ///< Of the mutation that created it. The same on every replica.
+  std::string name;
+  Timestamp create_time;
+};
+
 struct ReadOutcome {
   size_t byte_count = 0;
   bool is_end_of_file = false;
+  /// Once this is durable, no crash can undo the result. It may exceed the last position.
+  LogPosition position = 0;
 };
 
 struct SpaceUsage {

@@ -14,12 +14,6 @@ struct LogCursor {
   bool operator==(const LogCursor&) const = default;
 };
 
-struct NamedSnapshot {
-  LogPosition position = 0;  ///< Of the mutation that created it. The same on every replica.
-  std::string name;
-  Timestamp create_time;
-};
-
 /// The contents of a store at one log position. Immutable: the store keeps the blocks that it
 /// refers to while it exists, so writers can neither delay nor fail it. All data is verified;
 /// damage that cannot be repaired gives kCorrupt. Calls block. Thread-safe. Must not outlive the
@@ -44,6 +38,8 @@ class StoreView {
   [[nodiscard]] virtual StoreResult<std::vector<StoredEntry>> list_directory(
       FileId directory_id, uint64_t cookie, size_t max_count) const = 0;
   [[nodiscard]] virtual StoreResult<std::string> read_symlink(FileId file_id) const = 0;
+  [[nodiscard]] virtual StoreResult<ExtendedAttributes> get_extended_attributes(
+      FileId file_id) const = 0;
 
   /// The range must be within the file.
   virtual IoResult<> read_file_blocking(FileId file_id, uint64_t offset,

@@ -20,6 +20,8 @@ void visit_attributes(auto& self, auto visit) {
   visit(Attr::kUniqueHandles, self.unique_handles);
   visit(Attr::kLeaseTime, self.lease_time);
   visit(Attr::kRdattrError, self.rdattr_error);
+  visit(Attr::kAcl, self.acl);
+  visit(Attr::kAclSupport, self.acl_support);
   visit(Attr::kCanSetTime, self.can_set_time);
   visit(Attr::kCaseInsensitive, self.case_insensitive);
   visit(Attr::kCasePreserving, self.case_preserving);
@@ -54,6 +56,11 @@ void visit_attributes(auto& self, auto visit) {
   visit(Attr::kTimeModifySet, self.time_modify_set);
   visit(Attr::kMountedOnFileid, self.mounted_on_fileid);
   visit(Attr::kSuppattrExclcreat, self.suppattr_exclcreat);
+  visit(Attr::kModeUmask, self.mode_umask);
+  visit(Attr::kXattrSupport, self.xattr_support);
+  visit(Attr::kLacksXattrs, self.lacks_xattrs);
+  visit(Attr::kAccessAcl, self.access_acl);
+  visit(Attr::kDefaultAcl, self.default_acl);
 }
 
 void code_values(auto& coder, auto& self) {

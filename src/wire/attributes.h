@@ -5,7 +5,9 @@
 #include <bitset>
 #include <initializer_list>
 #include <tl/expected.hpp>
+#include <variant>
 
+#include "base/acl.h"
 #include "wire/status.h"
 #include "wire/xdr.h"
 
@@ -24,6 +26,8 @@ enum class Attr : uint32_t {
   kUniqueHandles = 9,
   kLeaseTime = 10,
   kRdattrError = 11,
+  kAcl = 12,
+  kAclSupport = 13,
   kCanSetTime = 15,
   kCaseInsensitive = 16,
   kCasePreserving = 17,
@@ -58,6 +62,13 @@ enum class Attr : uint32_t {
   kTimeModifySet = 54,
   kMountedOnFileid = 55,
   kSuppattrExclcreat = 75,
+  kModeUmask = 81,     ///< RFC 8275.
+  kXattrSupport = 82,  ///< RFC 8276.
+  /// Private, and without a value. LEASE_ENTRIES sets it for a file without extended attributes.
+  kLacksXattrs = 93,
+  // Private, with kFeatureAcls. A result omits them for a file without that ACL.
+  kAccessAcl = 94,
+  kDefaultAcl = 95,
 };
 
 /// bitmap4. Decoding maps every bit from 96 on to bit 127, which names no attribute.
@@ -137,6 +148,21 @@ struct FsLocations {
   std::vector<FsLocation> locations;
 };
 
+/// nfsace4. See nfs4_acl.h.
+struct Ace {
+  uint32_t type = 0;
+  uint32_t flags = 0;
+  uint32_t mask = 0;
+  std::string who;
+  bool operator==(const Ace&) const = default;
+};
+
+/// The `umask` applies unless the new file inherits a default ACL.
+struct ModeUmask {
+  uint32_t mode = 0;
+  uint32_t umask = 0;
+};
+
 /// fattr4 with its values still encoded.
 struct EncodedAttributes {
   Bitmap mask;
@@ -159,6 +185,8 @@ struct Attributes {
   bool unique_handles = true;
   uint32_t lease_time = 0;
   Status rdattr_error = Status::kOk;
+  std::vector<Ace> acl;
+  uint32_t acl_support = 0;
   bool can_set_time = true;
   bool case_insensitive = false;
   bool case_preserving = true;
@@ -193,6 +221,11 @@ struct Attributes {
   SetTime time_modify_set;
   uint64_t mounted_on_fileid = 0;
   Bitmap suppattr_exclcreat;
+  ModeUmask mode_umask;
+  bool xattr_support = true;
+  std::monostate lacks_xattrs;
+  std::vector<AclEntry> access_acl;
+  std::vector<AclEntry> default_acl;
 
   static void code_fields(XdrWriter& writer, const Attributes& self);
   static void code_fields(XdrReader& reader, Attributes& self);

@@ -3,6 +3,8 @@
 // The private operations with which a mount keeps its kernel's copies of sizes and pages current,
 // and keeps an append whole that its kernel has split (docs/protocol.md).
 
+#include <chrono>
+
 #include "wire/call_types.h"
 
 namespace rangefs::nfs {
@@ -11,6 +13,14 @@ namespace rangefs::nfs {
 inline constexpr uint32_t kSequenceFilesChanged = 1U << 31;
 /// The same, and a writer waits for their acknowledgement.
 inline constexpr uint32_t kSequenceWatchTriggered = 1U << 30;
+/// With kFeatureChangeLeases: the server makes no change that it would list before it has recalled
+/// the client's change lease.
+inline constexpr uint32_t kSequenceHasChangeLease = 1U << 27;
+/// With kFeatureChangeLeases: the client has acknowledged each recall that another replica group
+/// has sent through this one.
+inline constexpr uint32_t kSequenceHasNoNotice = 1U << 26;
+/// No change lease is granted this soon after a change, so that a stream of them needs one recall.
+inline constexpr std::chrono::milliseconds kChangeLeaseHoldoff{250};
 
 /// Lists the caller's open files that another client has resized, or changed after WATCH_DATA.
 struct ListChangedFilesArgs {

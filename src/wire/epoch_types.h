@@ -17,9 +17,12 @@ inline constexpr uint32_t kSequenceHasDurablePosition = 1U << 29;
 struct ServerEpoch {
   uint64_t number = 0;
   std::array<uint8_t, 16> random_value{};
+
+  bool operator==(const ServerEpoch&) const = default;
 };
 
-/// The last operation of the compound with EXTENSIONS, because a server of 0.4.0 lacks it.
+/// Follows the operations of 0.4.0 in the compound with EXTENSIONS, because a server of 0.4.0 lacks
+/// it.
 struct CheckEpochArgs {
   static constexpr Op kOp = Op::kCheckEpoch;
   std::optional<ServerEpoch> previous;  ///< From this client's last result.

@@ -25,10 +25,18 @@ inline constexpr Features kFeatureProcessRevocation = 1 << 15;
 inline constexpr Features kFeatureReferralList = 1 << 16;
 /// LIST_CHANGED_FILES, WATCH_DATA and CB_FILES_CHANGED (change_types.h). Only a mount asks for it.
 inline constexpr Features kFeatureChangeReports = 1 << 24;
+/// CB_WITNESS and REPORT_WITNESSED (witness_types.h).
+inline constexpr Features kFeatureWitness = Features{1} << 40;
+/// The private ACL attributes (attributes.h), `mode_umask` and extended attributes. A library that
+/// does not ask for it gets modes that allow no more than the ACLs do.
+inline constexpr Features kFeatureAcls = Features{1} << 42;
+/// The change leases of change_types.h. Only a mount asks for it, with kFeatureChangeReports.
+inline constexpr Features kFeatureChangeLeases = Features{1} << 47;
 
 /// All that this build implements.
-inline constexpr Features kAllFeatures =
-    kExtensionsVersion1 | kFeatureProcessRevocation | kFeatureReferralList | kFeatureChangeReports;
+inline constexpr Features kAllFeatures = kExtensionsVersion1 | kFeatureProcessRevocation |
+                                         kFeatureReferralList | kFeatureChangeReports |
+                                         kFeatureWitness | kFeatureAcls | kFeatureChangeLeases;
 
 constexpr bool has_extensions(Features features) {
   return (features & kExtensionsVersion1) == kExtensionsVersion1;

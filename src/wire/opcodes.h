@@ -63,9 +63,14 @@ enum class Op : uint32_t {
   kDestroyClientid = 57,
   kReclaimComplete = 58,
   kAllocate = 59,
+  kCopy = 60,
   kDeallocate = 62,
   kSeek = 69,
-  kLastOfMinorVersion2 = 75,  ///< REMOVEXATTR (RFC 8276).
+  kGetXattr = 72,
+  kSetXattr = 73,
+  kListXattrs = 74,
+  kRemoveXattr = 75,
+  kLastOfMinorVersion2 = kRemoveXattr,
   kIllegal = 10044,
 
   // Private operations: see extensions.h.
@@ -92,6 +97,7 @@ enum class Op : uint32_t {
   kSetNameFlags = 0x52460031,
   kCacheDirectory = 0x52460032,
   kExpectDirectory = 0x52460033,
+  kLeaseEntries = 0x52460034,
   kReportLocalWait = 0x52460040,
   kListReferrals = 0x52460050,
   kDescribeNamespace = 0x52460052,
@@ -104,6 +110,8 @@ enum class Op : uint32_t {
   kCancelCall = 0x52460070,
   kSetCallAge = 0x52460071,
   kCheckEpoch = 0x52460080,
+  kResumeSession = 0x52460081,
+  kReportWitnessed = 0x524600a0,
 };
 
 /// nfs_cb_opnum4 (RFC 8881 section 19.2.1).
@@ -122,6 +130,7 @@ enum class CallbackOp : uint32_t {
   kRecallDirectory = 0x52460032,
   kRevokeProcess = 0x52460040,
   kFilesChanged = 0x52460060,
+  kWitness = 0x524600a0,
 };
 
 /// `op` is an Op or a CallbackOp.

@@ -37,7 +37,7 @@ struct RangeGetArgs {
   Stateid open_stateid;
   uint64_t sequence = 0;
   bool is_exclusive = false;
-  bool wants_file = false;  ///< The client would rather have a write delegation.
+  bool requests_file_delegation = false;  ///< The client would rather have a write delegation.
   /// Grant nothing if the result's `foreign_access_count` would exceed this.
   uint32_t max_foreign_access_count = 0;
 };

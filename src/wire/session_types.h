@@ -206,6 +206,20 @@ struct SequenceResult {
   uint32_t status_flags = 0;
 };
 
+/// Private: EXCHANGE_ID, CREATE_SESSION, and SEQUENCE on slot 0 of the new session. A server that
+/// reports its member name has it (member_list.h).
+struct ResumeSessionArgs {
+  static constexpr Op kOp = Op::kResumeSession;
+  ExchangeIdArgs exchange;
+  CreateSessionArgs create;  ///< Its client ID and sequence ID are ignored.
+};
+
+struct ResumeSessionResult {
+  SequenceResult sequence;
+  ExchangeIdResult exchange;
+  CreateSessionResult create;
+};
+
 struct ReferringCall {
   uint32_t sequence_id = 0;
   uint32_t slot_id = 0;

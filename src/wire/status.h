@@ -36,7 +36,8 @@ namespace rangefs::nfs {
   X(RetryUncachedRep, 10068) X(TooManyOps, 10070) X(OpNotInSession, 10071) \
   X(ClientidBusy, 10074) X(SeqFalseRetry, 10076) X(BadHighSlot, 10077) \
   X(DeadSession, 10078) X(EncrAlgUnsupp, 10079) X(NotOnlyOp, 10081) \
-  X(WrongCred, 10082) X(WrongType, 10083) X(DelegRevoked, 10087)
+  X(WrongCred, 10082) X(WrongType, 10083) X(DelegRevoked, 10087) \
+  X(NoXattr, 10095) X(Xattr2Big, 10096)
 // clang-format on
 
 enum class Status : uint32_t {

@@ -18,6 +18,10 @@ tests:
       - {series: 'rangefs_files_in_grace{instance="a"}', values: 0x20 7x20}
       - {series: 'rangefs_disk_available_bytes{instance="a"}', values: 50x20 9x20}
       - {series: 'rangefs_disk_size_bytes{instance="a"}', values: 100x41}
+      - {series: 'rangefs_quota_used_bytes{instance="a",kind="tree",id="2"}', values: 89x20 90x20}
+      - {series: 'rangefs_quota_limit_bytes{instance="a",kind="tree",id="2"}', values: 100x41}
+      - {series: 'rangefs_quota_used_files{instance="a",kind="user",id="2"}', values: 8x20 10x20}
+      - {series: 'rangefs_quota_limit_files{instance="a",kind="user",id="2"}', values: 10x41}
       - {series: 'rangefs_connections_refused_total{instance="a"}', values: 2x20 3+1x20}
       - {series: 'rangefs_audit_events_lost_total{instance="a"}', values: 0x20 1x20}
       - {series: 'rangefs_replication_in_sync{instance="a"}', values: 1x20 0x20}
@@ -41,6 +45,7 @@ tests:
           - {labels: '{alertname="RangefsSlowHandoff"}', value: 1}
           - {labels: '{alertname="RangefsGraceWaitsForClients"}', value: 1}
           - {labels: '{alertname="RangefsDiskNearlyFull"}', value: 1}
+          - {labels: '{alertname="RangefsQuotaNearlyFull"}', value: 2}
           - {labels: '{alertname="RangefsConnectionsRefused"}', value: 1}
           - {labels: '{alertname="RangefsAuditEventsLost"}', value: 1}
           - {labels: '{alertname="RangefsReplicaOutOfSync"}', value: 1}

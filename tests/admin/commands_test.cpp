@@ -73,6 +73,39 @@ class AdminShortLeaseTest : public AdminCommandTest {
   AdminShortLeaseTest() : AdminCommandTest(5) {}
 };
 
+TEST_F(AdminCommandTest, TopRanksClientsUsersAndFiles) {
+  const File bulk = open_file(*other_, "bulk\x1b");
+  const File ledger =
+      holder_
+          ->open("ledger", {.creation = client::Creation::kCreateIfMissing,
+                            .want_delegation = false,
+                            .caller = client::Credentials{.uid = 4321, .gid = 4321}})
+          .value();
+  const std::jthread load{[&](const std::stop_token& stop) {
+    const std::vector<std::byte> data(100'000);
+    while (!stop.stop_requested()) {
+      EXPECT_TRUE(bulk.write(0, data));
+      for (int count = 0; count < 5; ++count) EXPECT_TRUE(ledger.write(0, {data.data(), 10}));
+    }
+  }};
+  const auto by_bytes = query_json({"top", "--seconds=1"});
+  EXPECT_EQ(by_bytes["files"][0]["path"], "/bulk\x1b");
+  EXPECT_EQ(by_bytes["clients"][0]["pid"], getpid());
+  EXPECT_EQ(by_bytes["clients"][0]["written_per_second_bytes"],
+            by_bytes["files"][0]["written_per_second_bytes"]);
+  EXPECT_GT(by_bytes["files"][0]["written_per_second_bytes"],
+            1000 * by_bytes["files"][1]["written_per_second_bytes"].get<int64_t>());
+  EXPECT_GT(by_bytes["files"][0]["mean_latency_seconds"], 0);
+
+  const auto by_requests = query_json({"top", "--seconds=1", "--sort=requests", "--limit=1"});
+  EXPECT_EQ(by_requests["files"].size(), 1);
+  EXPECT_EQ(by_requests["files"][0]["path"], "/ledger");
+  EXPECT_THAT(get_text(by_requests["users"][0]["user"]), HasSubstr("4321"));
+  EXPECT_THAT(run_admin({"top", "--seconds=1"}).output, Not(HasSubstr("\x1b")));
+  EXPECT_THAT(run_admin({"top", "--seconds=61"}).output, HasSubstr("seconds=61 must be between"));
+  EXPECT_THAT(run_admin({"top", "--sort=size"}).output, HasSubstr("sort=size must be"));
+}
+
 TEST_F(AdminCommandTest, ShowsHolderAndWaiterWithHostAndProcess) {
   const File held = open_file(*holder_, "ledger");
   ASSERT_TRUE(held.lock({.range = {4096, 4096}, .owner = {.id = 1, .process_id = 4242}}));

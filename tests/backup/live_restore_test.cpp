@@ -104,6 +104,39 @@ TEST_P(LiveRestoreTest, RecallsTheDelegationAndReplacesWhatItsHolderHasCached) {
   EXPECT_THAT(restore(0, {"--path", "/books/ledger"}), HasSubstr("already present: 1"));
 }
 
+TEST_P(LiveRestoreTest, RestoresAclsAndExtendedAttributes) {
+  const std::string acl = "user::rwx,user:7:r-x,group::---,mask::r-x,other::---";
+  const auto set_attribute = [&](const char* path, const char* name, const char* value) {
+    EXPECT_TRUE(client_->change_path_extended_attribute(path, {name, value}));
+  };
+  write_file("/books/plain", "");
+  ASSERT_TRUE(client_->set_path_attributes("/books", {.access_acl = acl, .default_acl = acl}));
+  const std::string inherited_acl =
+      write_file("/books/inherited", "").get_node().attributes.access_acl;
+  ASSERT_NE(inherited_acl, "");
+  set_attribute("/books/ledger", "user.reviewer", "kim");
+  set_attribute("/books/inherited", "user.reviewer", "lee");
+  save_state();
+  ASSERT_TRUE(client_->remove_path("/books/plain") && client_->remove_path("/books/inherited"));
+  ASSERT_TRUE(client_->set_path_attributes("/books", {.access_acl = ""}));
+  ASSERT_TRUE(client_->set_path_attributes("/books/ledger", {.access_acl = acl}));
+  set_attribute("/books/ledger", "user.reviewer", "mistake");
+  set_attribute("/books/ledger", "user.added", "mistake");
+
+  restore(0, {"--path", "/books"});
+  EXPECT_EQ(get_node("/books").attributes.access_acl, acl);
+  EXPECT_EQ(get_node("/books").attributes.default_acl, acl);
+  EXPECT_EQ(get_node("/books/plain").attributes.access_acl, "");
+  EXPECT_EQ(get_node("/books/inherited").attributes.access_acl, inherited_acl);
+  EXPECT_EQ(client_->get_extended_attribute(get_node("/books/inherited").handle, "user.reviewer"),
+            "lee");
+  const client::Node ledger = get_node("/books/ledger");
+  EXPECT_EQ(ledger.attributes.access_acl, "");
+  EXPECT_EQ(client_->list_extended_attributes(ledger.handle),
+            std::vector<std::string>{"user.reviewer"});
+  EXPECT_EQ(client_->get_extended_attribute(ledger.handle, "user.reviewer"), "kim");
+}
+
 TEST_P(LiveRestoreTest, ChangesNothingWhileAnyFileOfTheSubtreeIsLocked) {
   const client::File index = write_file("/books/index", "index");
   save_state();

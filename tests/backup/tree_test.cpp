@@ -35,6 +35,12 @@ std::map<std::string, std::string> describe_tree(const fs::path& root) {
       text +=
           fmt::format(" size={} data={:x}", status.st_size, compute_checksum(read_text_file(path)));
     }
+    for (const char* name :
+         {"system.posix_acl_access", "system.posix_acl_default", "user.reviewer"}) {
+      std::string value(4096, '\0');
+      const ssize_t size = lgetxattr(path.c_str(), name, value.data(), value.size());
+      if (size >= 0) text += fmt::format(" {}={}", name, value.substr(0, size));
+    }
     descriptions[path.lexically_relative(root)] = text;
   };
   describe_file(root);
@@ -160,19 +166,26 @@ TEST_F(TreeTest, ImportReplacesADifferentFileOnlyOnRequest) {
   EXPECT_EQ(read_text_file(output_ / "ledger\x1b.dat"), "February");
 }
 
-TEST_F(TreeTest, ImportDoesNotGiveTheGroupTheRightsOfAnAclMask) {
-  write_text_file(source_ / "payroll.dat", "");
-  // user::rw-, user:1234:rw-, group::r--, mask::rw-, other::---
-  const std::array<uint16_t, 22> acl = {2, 0, 1, 6,  0, 0, 2, 6,  1234, 0, 4,
-                                        4, 0, 0, 16, 6, 0, 0, 32, 0,    0, 0};
-  if (setxattr((source_ / "payroll.dat").c_str(), "system.posix_acl_access", acl.data(),
-               sizeof(acl), 0) != 0) {
-    GTEST_SKIP() << "the file system has no ACLs";
-  }
-  ASSERT_EQ(get_status(source_ / "payroll.dat").st_mode & ALLPERMS, 0660);
-  EXPECT_THAT(run_import(1), HasSubstr("payroll.dat: imported without its ACL"));
+TEST_F(TreeTest, ImportAndExportKeepAclsAndExtendedAttributes) {
+  const auto set_acl = [](const fs::path& path, const char* name, std::string_view text) {
+    const std::string value = Acl::parse_text(text)->encode_xattr();
+    ASSERT_EQ(setxattr(path.c_str(), name, value.data(), value.size(), 0), 0) << path;
+  };
+  fs::create_directory(source_ / "2026");
+  write_text_file(source_ / "2026/plain.dat", "");
+  set_acl(source_ / "2026", "system.posix_acl_default", "u::rwx,g::-,g:500:rx,o::-");
+  write_text_file(source_ / "2026/inherited.dat", "");
+  write_text_file(source_ / "payroll.dat", "record");
+  ASSERT_EQ(setxattr((source_ / "payroll.dat").c_str(), "user.reviewer", "kim", 3, 0), 0);
+  set_acl(source_ / "payroll.dat", "system.posix_acl_access", "u::r,u:1234:rw,g::r,o::-");
+  run_import(0);
+  set_acl(source_ / "payroll.dat", "system.posix_acl_access", "u::r,u:5678:rw,g::r,o::-");
+  EXPECT_THAT(run_import(1),
+              HasSubstr("payroll.dat: the store has another mode or owner, or other ACLs"));
+  run_import(0, {"--overwrite"});
+  set_acl(directory_.get_path(), "system.posix_acl_default", "u::rwx,u:9:rwx,g::-,o::-");
   run_export(0);
-  EXPECT_EQ(get_status(output_ / "payroll.dat").st_mode & ALLPERMS, 0640);
+  EXPECT_EQ(describe_tree(output_), describe_tree(source_));
 }
 
 TEST_F(TreeTest, ARepeatedImportAppliesOrReportsANewMode) {
@@ -187,16 +200,17 @@ TEST_F(TreeTest, ARepeatedImportAppliesOrReportsANewMode) {
 }
 
 TEST_F(TreeTest, ImportListsEveryExtendedAttributeThatItDrops) {
+  if (geteuid() != 0) GTEST_SKIP() << "requires root";
   fs::create_directory(source_ / "2026");
   write_text_file(source_ / "2026/ledger.dat", "record");
   for (const fs::path& path : {source_, source_ / "2026", source_ / "2026/ledger.dat"}) {
-    ASSERT_EQ(setxattr(path.c_str(), "user.reviewer", "kim", 3, 0), 0);
+    ASSERT_EQ(setxattr(path.c_str(), "trusted.reviewer", "kim", 3, 0), 0);
   }
   for (const char* attempt : {"first import", "repeated import"}) {
     EXPECT_THAT(run_import(1),
-                testing::AllOf(HasSubstr("/: imported without user.reviewer"),
-                               HasSubstr("2026: imported without user.reviewer"),
-                               HasSubstr("ledger.dat: imported without user.reviewer"),
+                testing::AllOf(HasSubstr("/: imported without trusted.reviewer"),
+                               HasSubstr("2026: imported without trusted.reviewer"),
+                               HasSubstr("ledger.dat: imported without trusted.reviewer"),
                                HasSubstr("problems: 3")))
         << attempt;
   }

@@ -4,6 +4,7 @@
 #include "client/fencing/mutation.h"
 #include "support/tcp_proxy.h"
 #include "wire/change_types.h"
+#include "wire/copy_types.h"
 #include "wire/sparse_types.h"
 
 namespace rangefs::client {
@@ -21,8 +22,9 @@ struct UnlistedArgs {
 static_assert(kNeedsToken<nfs::WriteArgs> && kNeedsToken<nfs::AppendArgs> &&
               kNeedsToken<nfs::AppendPartArgs> && kNeedsToken<nfs::SetAttrArgs> &&
               kNeedsToken<nfs::AllocateArgs> && kNeedsToken<nfs::DeallocateArgs> &&
-              kNeedsToken<nfs::CreateArgs> && kNeedsToken<nfs::LinkArgs> &&
-              kNeedsToken<nfs::RemoveArgs> && kNeedsToken<nfs::RenameArgs>);
+              kNeedsToken<nfs::CopyArgs> && kNeedsToken<nfs::CreateArgs> &&
+              kNeedsToken<nfs::LinkArgs> && kNeedsToken<nfs::RemoveArgs> &&
+              kNeedsToken<nfs::RenameArgs>);
 static_assert(kNeedsToken<UnlistedArgs> && !kNeedsToken<nfs::ReadArgs>);
 static_assert(!std::is_default_constructible_v<MutationToken>);
 

@@ -25,6 +25,7 @@ class CoreTest : public ClientFixture, public CoreEffects {
     EXPECT_TRUE(may_drop_connection_) << "the core dropped its connection";
   }
   void report_event(const Event& /*event*/) override {}
+  [[nodiscard]] bool expects_failover_notice() const override { return expects_notice_; }
 
   void connect_core() {
     start_connection();
@@ -145,6 +146,7 @@ class CoreTest : public ClientFixture, public CoreEffects {
 
   TimePoint now_{1h};
   bool may_drop_connection_ = false;
+  bool expects_notice_ = false;
   std::string output_;
   std::optional<Stream> stream_;
   CoreOptions options_{
@@ -195,6 +197,44 @@ TEST_F(CoreTest, ProbesSoonerWhileACallIsUnansweredAndUntilItsRecoveryRecordsAre
   EXPECT_TRUE(output_.empty());
 }
 
+TEST_F(CoreTest, AnIdleClientThatExpectsANoticeOnlyRenewsItsLease) {
+  options_.failover_timeout = 1400ms;
+  options_.client_owner = "group client";
+  ClientCore core{options_, *this};
+  expects_notice_ = true;
+  start_connection(core);
+  PendingResult<OpenReference> open;
+  core.open({}, {.components = {"ledger"}}, {.creation = Creation::kCreateIfMissing}, now_,
+            open.make_callback());
+  while (!open.is_ready()) {
+    const std::string record = receive_record();
+    core.handle_record(std::as_bytes(std::span{record}), now_);
+  }
+  EXPECT_GT(core.get_next_deadline(), now_ + 700ms);
+  expects_notice_ = false;
+  EXPECT_EQ(core.get_next_deadline(), now_ + 700ms);
+}
+
+TEST_F(CoreTest, OneRoundTripToANewPrimaryResolvesALostCallAndPrecedesTheReclaim) {
+  const OpenReference file = open_ledger();
+  lock_record(file, 0);
+  PendingResult<uint64_t> append;
+  const std::array<std::byte, 8> data{};
+  core_.append(file, data, Stability::kStable, now_, append.make_callback());
+  receive_reply();
+  server_.restart();
+  core_.handle_disconnect(now_);
+  core_.execute(now_, [](CoreState& core) { core.session.expect_new_primary(); });
+  start_connection();
+  deliver_record(receive_record());
+  EXPECT_NE(output_.find(encode_xdr(nfs::Op::kOpen)), std::string::npos);
+  EXPECT_EQ(output_.find(encode_xdr(nfs::Op::kFindCall)), std::string::npos);
+  EXPECT_EQ(get_value(run_until_done(append)), 0);
+  while (!core_.is_ready()) deliver_record(receive_record());
+  EXPECT_EQ(core_.get_statistics().lost_lock_count, 0);
+  EXPECT_EQ(get_value(open_undelegated().get_attributes()).size, data.size());
+}
+
 TEST_F(CoreTest, OutcomeOfACancelledLockIsKnownOnceTheServerHasConfirmedIt) {
   const File other = open_undelegated();
   get_value(other.lock({get_record(0)}));
@@ -229,13 +269,11 @@ TEST_F(CoreTest, ExchangeIdHasTheImplementationDomainThatLinuxRequires) {
 TEST_F(CoreTest, RefusesAServerWithAnEarlierVersionOfTheExtensions) {
   ClientCore core{{.client_owner = "second client", .machine_name = "host"}, *this};
   start_connection(core);
-  const std::string version =
-      encode_xdr(nfs::ResultHeader{nfs::Op::kExtensions, nfs::Status::kOk}) +
-      encode_xdr(nfs::kExtensionsVersion1);
+  const std::string header = encode_xdr(nfs::ResultHeader{nfs::Op::kExtensions, nfs::Status::kOk});
   while (!core.is_ready() && !core.get_final_error()) {
     std::string record = receive_record();
-    if (const size_t offset = record.find(version); offset != std::string::npos) {
-      record[offset + version.size() - 1] ^= 1;
+    if (const size_t offset = record.find(header); offset != std::string::npos) {
+      record[offset + header.size() + sizeof(nfs::Features) - 1] ^= 1;
     }
     core.handle_record(std::as_bytes(std::span{record}), now_);
   }

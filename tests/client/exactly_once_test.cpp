@@ -115,6 +115,29 @@ TEST_F(ExactlyOnceTest, DoesNotRepeatAWriteOrTruncationOverALaterWrite) {
   EXPECT_EQ(read_text(file, 0, 9), "250");
 }
 
+TEST_F(ExactlyOnceTest, DoesNotRepeatACopyOrResendAnEarlierWriteOverIt) {
+  const File source = open_file(caller_, "source");
+  get_value(write_text(source, 0, "100"));
+  const auto copy_source = [&](const File& destination) {
+    PendingResult<uint64_t> count;
+    destination.copy_async(source, {0, 3}, 0, nullptr, count.make_callback());
+    return count.wait_for_result();
+  };
+  const File file = open_shared(caller_);
+  const File other_file = open_shared(other_);
+  const auto write_other = [&] { get_value(write_text(other_file, 0, "2")); };
+  EXPECT_EQ(get_value(lose_reply([&] { return copy_source(file); }, write_other)), 3);
+  EXPECT_EQ(read_text(file, 0, 9), "200");
+
+  const File delegated = open_file(caller_, "delegated");
+  get_value(write_text(delegated, 0, "old", Stability::kUnstable));
+  get_value(copy_source(delegated));
+  server_.restart();
+  get_value(delegated.commit());
+  EXPECT_EQ(read_text(open_file(other_, "delegated"), 0, 9), "100");
+  EXPECT_EQ(get_result_errno(copy_source(other_file)), EXDEV);
+}
+
 TEST_F(ExactlyOnceTest, RepeatsAWriteThatAResendReplaces) {
   const File file = open_file(caller_);
   get_value(write_text(file, 0, "old", Stability::kUnstable));

@@ -1,5 +1,6 @@
 #include "client/client_fixture.h"
 #include "client/driver/addresses.h"
+#include "net/address.h"
 #include "support/cluster_process.h"
 
 namespace rangefs::client {
@@ -20,20 +21,30 @@ TEST(ReferralTest, ParsesLocationServers) {
   EXPECT_FALSE(parse_location_servers({}));
 }
 
+/// The sockets of this process whose peer is one of `addresses`.
+size_t count_connections(const std::vector<std::string>& addresses) {
+  size_t count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator{"/proc/self/fd"}) {
+    SocketAddress peer;
+    if (getpeername(std::stoi(entry.path().filename()), peer.get(), &peer.length) == 0) {
+      count += std::ranges::count(addresses, format_endpoint(convert_to_endpoint(peer)));
+    }
+  }
+  return count;
+}
+
 TEST(ReferralTest, ReleasesAnUnusedFirstGroupAndReconnectsOnDemand) {
   ClusterProcess cluster;
-  const auto count_descriptors = [] {
-    return std::distance(std::filesystem::directory_iterator{"/proc/self/fd"}, {});
-  };
   auto client = get_value(
       Client::connect({.addresses = cluster.get_addresses(), .connect_timeout = kTestTimeout}));
   const Handle root = get_value(client->resolve_path("/")).handle;
-  const auto descriptor_count = count_descriptors();
+  // One to the primary, and one to the standby.
+  ASSERT_TRUE(wait_until([&] { return count_connections(cluster.get_addresses()) == 2; }));
   const File file = get_value(client->open("volume1/ledger", {.creation = Creation::kCreateNew}));
   EXPECT_EQ(file.get_node().handle.group_index, 1);
 
   for (int round = 0; round < 2; ++round) {
-    ASSERT_TRUE(wait_until([&] { return count_descriptors() == descriptor_count; }));
+    ASSERT_TRUE(wait_until([&] { return count_connections(cluster.get_addresses()) == 0; }));
     EXPECT_EQ(get_value(client->resolve_path("volume1/ledger")).handle, file.get_node().handle);
     const Handle volume = get_value(client->lookup(root, "volume1")).handle;
     EXPECT_EQ(get_result_errno(client->rename(volume, "ledger", root, "moved")), EXDEV);

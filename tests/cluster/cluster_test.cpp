@@ -285,6 +285,41 @@ TEST_F(ClusterTest, ListedReferralsFollowNewAddressesAndRespectPrivateParents) {
   EXPECT_EQ(get_errno(connect_to_root()->resolve_path("/parent/moved").error()), EACCES);
 }
 
+TEST_F(ClusterTest, AnAclAboveAVolumeAppliesOnItsGroupAndSurvivesAChangeOfEachPrimary) {
+  const LocalGroup east = start_group("east");
+  add_volume("/clients/east", "east");
+  const auto administrator =
+      client::Client::connect(
+          {.addresses = {"unix:" +
+                         (find_primary(root_).data_directory / kAdminNfsSocketName).native()},
+           .credentials = client::Credentials{}})
+          .value();
+  const auto desktop = connect_to_root();
+  ASSERT_TRUE(desktop->open("/clients/east/ledger", kCreate));
+  ASSERT_TRUE(
+      desktop->change_path_extended_attribute("/clients/east/ledger", {"user.reviewer", "kim"}));
+  const std::string acl = "user::rwx,user:1017:---,group::r-x,mask::r-x,other::r-x";
+  ASSERT_TRUE(administrator->set_path_attributes("/clients", {.access_acl = acl}));
+  administrator->shut_down();
+  const auto direct = connect_client({east.members[0].nfs_address, east.members[1].nfs_address});
+  const auto expect_enforcement = [&] {
+    for (client::Client* client : {desktop.get(), direct.get()}) {
+      const auto denied =
+          client->open("/clients/east/ledger", {.caller = client::Credentials{1017, 500}});
+      EXPECT_EQ(denied ? 0 : get_errno(denied.error()), EACCES);
+      EXPECT_TRUE(client->open("/clients/east/ledger", {.caller = client::Credentials{1018, 500}}));
+    }
+  };
+  expect_enforcement();
+  switch_primary(east);
+  switch_primary(root_);
+  expect_enforcement();
+  EXPECT_EQ(desktop->resolve_path("/clients")->attributes.access_acl, acl);
+  EXPECT_EQ(direct->get_extended_attribute(direct->resolve_path("/clients/east/ledger")->handle,
+                                           "user.reviewer"),
+            "kim");
+}
+
 TEST_F(ClusterTest, RefusesAVolumeOverExistingData) {
   start_group("east");
   const auto client = connect_to_root();

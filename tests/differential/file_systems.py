@@ -20,6 +20,10 @@ MS_SYNC = 4
 FALLOCATE_PUNCH_HOLE = 3
 AT_FDCWD = -100
 RENAME_NOREPLACE = 1
+ACL_NAMES = {False: "system.posix_acl_access", True: "system.posix_acl_default"}
+# The tags of linux/posix_acl.h, without and with an ID.
+ACL_TAGS = {"user": (1, 2), "group": (4, 8), "mask": (16, None), "other": (32, None)}
+ACL_LETTERS = {"r": 4, "w": 2, "x": 1}
 
 libc = ctypes.CDLL(None, use_errno=True)
 libc.mmap.restype = ctypes.c_long
@@ -36,6 +40,29 @@ def summarize_status(status):
     is_directory = stat.S_ISDIR(status.st_mode)
     sizes = (status.st_nlink > 0,) if is_directory else (status.st_size, status.st_nlink)
     return oct(status.st_mode), status.st_uid, status.st_gid, *sizes
+
+
+def encode_acl(text):
+    value = struct.pack("<I", 2)
+    for entry in text.split(","):
+        name, identifier, letters = entry.split(":")
+        permissions = sum(ACL_LETTERS.get(letter, 0) for letter in letters)
+        tag = ACL_TAGS[name][bool(identifier)]
+        value += struct.pack("<HHi", tag, permissions, int(identifier or -1))
+    return value
+
+
+def format_acl_entry(name, identifier, permissions):
+    letters = "".join(letter if permissions & bit else "-" for letter, bit in ACL_LETTERS.items())
+    return f"{name}:{'' if identifier < 0 else identifier}:{letters}"
+
+
+def decode_acl(value):
+    names = {tag: name for name, tags in ACL_TAGS.items() for tag in tags}
+    return ",".join(
+        format_acl_entry(names[tag], identifier, permissions)
+        for tag, permissions, identifier in struct.iter_unpack("<HHi", value[4:])
+    )
 
 
 class PosixFileSystem:
@@ -208,6 +235,36 @@ class PosixFileSystem:
     def change_owner(self, path, user_id, group_id):
         os.chown(self.root / path, user_id, group_id)
 
+    def set_umask(self, mask):
+        os.umask(mask)
+
+    def get_acl(self, path, is_default):
+        try:
+            return decode_acl(os.getxattr(self.root / path, ACL_NAMES[is_default]))
+        except OSError as error:
+            if error.errno != errno.ENODATA:
+                raise
+            return ""
+
+    def set_acl(self, path, is_default, text):
+        if text:
+            os.setxattr(self.root / path, ACL_NAMES[is_default], encode_acl(text))
+        else:
+            os.removexattr(self.root / path, ACL_NAMES[is_default])
+
+    def get_attribute(self, path, name):
+        return os.getxattr(self.root / path, name)
+
+    def list_attributes(self, path, prefix):
+        return sorted(name for name in os.listxattr(self.root / path) if name.startswith(prefix))
+
+    def set_attribute(self, path, name, value, must_exist):
+        flags = {None: 0, False: os.XATTR_CREATE, True: os.XATTR_REPLACE}[must_exist]
+        os.setxattr(self.root / path, name, value, flags)
+
+    def remove_attribute(self, path, name):
+        os.removexattr(self.root / path, name)
+
 
 class LibraryFileSystem:
     """The subset of PosixFileSystem that the Python package has, with one lock for each slot."""
@@ -271,3 +328,21 @@ class LibraryFileSystem:
 
     def rename_path(self, source, target):
         self.client.rename(source, target)
+
+    def get_acl(self, path, is_default):
+        return self.client.get_acl(path, default=is_default)
+
+    def set_acl(self, path, is_default, text):
+        self.client.set_acl(path, text, default=is_default)
+
+    def get_attribute(self, path, name):
+        return self.client.get_extended_attribute(path, name)
+
+    def list_attributes(self, path, prefix):
+        return sorted(self.client.list_extended_attributes(path))
+
+    def set_attribute(self, path, name, value, must_exist):
+        self.client.set_extended_attribute(path, name, value, must_exist=must_exist)
+
+    def remove_attribute(self, path, name):
+        self.client.remove_extended_attribute(path, name)

@@ -3,7 +3,7 @@
 import os
 
 from agent import Failure, OpenFile
-from file_systems import MAPPING_SIZE
+from file_systems import MAPPING_SIZE, format_acl_entry
 
 SLOT_COUNT = 4
 RECORD_SIZE = 4096
@@ -43,6 +43,8 @@ STEP_WEIGHTS = {
     "change_groups": 1,
     "truncate_path": 1,
     "read_program": 0.3,
+    "use_acls": 12,
+    "use_attributes": 8,
 }
 
 
@@ -317,10 +319,56 @@ class Program:
         else:
             modes = DIRECTORY_MODES if path in DIRECTORIES else FILE_MODES
             self.run_call(agent, "change_mode", path, self.choose(modes))
+        self.refresh_open_directories(path)
+
+    def refresh_open_directories(self, path):
         # A removed directory keeps the attributes that its mount saw last.
         for other in self.agents:
             if other.has_directory and path in DIRECTORIES:
                 self.run_call(other, "get_directory_status")
+
+    def draw_acl(self, is_directory):
+        """Only directories get execute permission. See PROGRAM_PATH."""
+        principals = [("user", -1)] + [("user", user_id) for user_id in USER_IDS]
+        principals += [("group", -1)] + [("group", group_id) for group_id in GROUP_IDS]
+        principals = [p for p in principals if p[1] < 0 or self.generator.random() < 0.4]
+        if len(principals) > 2 or self.generator.random() < 0.3:
+            principals.append(("mask", -1))
+        choices = [7] * 7 + [5, 6, 3, 1, 0] if is_directory else [6] * 5 + [4, 2, 0]
+        entries = [format_acl_entry(*p, self.choose(choices)) for p in principals + [("other", -1)]]
+        return ",".join(entries)
+
+    def use_acls(self, agent):
+        path = self.choose(LEDGERS + NAMES + DIRECTORIES * 2)
+        is_default = path in DIRECTORIES and self.generator.random() < 0.5
+        action = self.choose(["get", "get", "set", "set", "set", "remove", "umask"])
+        if action == "get":
+            self.run_call(agent, "get_acl", path, is_default)
+        elif action != "umask":
+            if self.generator.random() < 0.5:
+                agent = self.choose([other for other in self.agents if other.user_id == 0])
+            text = self.draw_acl(path in DIRECTORIES) if action == "set" else ""
+            self.run_call(agent, "set_acl", path, is_default, text)
+            self.refresh_open_directories(path)
+        elif not agent.is_library:
+            self.run_call(agent, "set_umask", self.choose([0o002, 0o027]))
+            self.run_call(agent, "create_empty_file", self.choose(NAMES))
+            self.run_call(agent, "make_directory", self.choose(DIRECTORIES), 0o777)
+            # The episodes create files that every user must be able to open.
+            self.run_call(agent, "set_umask", 0)
+
+    def use_attributes(self, agent):
+        path = self.choose(LEDGERS + NAMES + DIRECTORIES)
+        name = self.choose(["user.reviewer", "user.month"])
+        value = self.generator.randbytes(self.choose([0, 3, 500]))
+        calls = [
+            ("get_attribute", path, name),
+            ("list_attributes", path, "user." if agent.is_library else ("user.", "system.")),
+            ("set_attribute", path, name, value, None),
+            ("set_attribute", path, name, value, self.choose([False, True])),
+            ("remove_attribute", path, name),
+        ]
+        self.run_call(agent, *self.choose(calls))
 
     def truncate_path(self, agent):
         if not agent.is_library:

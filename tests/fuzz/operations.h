@@ -4,7 +4,9 @@
 
 #include "wire/call_types.h"
 #include "wire/change_types.h"
+#include "wire/copy_types.h"
 #include "wire/directory_lease_types.h"
+#include "wire/entry_lease_types.h"
 #include "wire/epoch_types.h"
 #include "wire/extensions.h"
 #include "wire/file_types.h"
@@ -15,6 +17,8 @@
 #include "wire/range_types.h"
 #include "wire/sparse_types.h"
 #include "wire/volume_types.h"
+#include "wire/witness_types.h"
+#include "wire/xattr_types.h"
 
 namespace rangefs::nfs {
 
@@ -65,18 +69,23 @@ using Operations = boost::mp11::mp_push_back<
     Operation<TestStateidArgs, std::vector<Status>>, Operation<ReclaimCompleteArgs>,
     Operation<ExtensionsArgs, ExtensionsResult>, Operation<SequenceArgs, SequenceResult>,
     Operation<ExchangeIdArgs, ExchangeIdResult>, Operation<CreateSessionArgs, CreateSessionResult>,
-    Operation<AllocateArgs>, Operation<DeallocateArgs>, Operation<SeekArgs, SeekResult>,
-    Operation<SetDeadlineArgs, int64_t>, Operation<ListReferralsArgs, std::vector<FsLocations>>,
+    Operation<CopyArgs, CopyResult>, Operation<AllocateArgs>, Operation<DeallocateArgs>,
+    Operation<SeekArgs, SeekResult>, Operation<SetDeadlineArgs, int64_t>,
+    Operation<ListReferralsArgs, std::vector<FsLocations>>,
     Operation<DescribeNamespaceArgs, NamespaceDescription>, Operation<SetGroupsArgs>,
     Operation<RegisterProcessArgs>, Operation<ListDisconnectedArgs, std::vector<std::string_view>>,
     Operation<ReleaseDeadArgs>, Operation<FenceDeadArgs>, Operation<CancelCallArgs>,
-    Operation<SetCallAgeArgs>, Operation<CheckEpochArgs, CheckEpochResult>,
+    Operation<SetCallAgeArgs>, Operation<ResumeSessionArgs, ResumeSessionResult>,
+    Operation<CheckEpochArgs, CheckEpochResult>, Operation<ReportWitnessedArgs>,
     Operation<BeginResendArgs>, Operation<ListBlockersArgs, std::vector<Blocker>>,
     Operation<ReportWaitsArgs, std::optional<uint32_t>>,
+    Operation<LeaseEntriesArgs, LeaseEntriesResult>,
     Operation<CacheDirectoryArgs, std::optional<CacheDirectoryResult>>,
     Operation<ListChangedFilesArgs, ListChangedFilesResult>, Operation<WatchDataArgs>,
     Operation<WindowGetArgs, WindowGetResult>, Operation<LeaseRecordArgs, std::string_view>,
     Operation<AcknowledgeChangesArgs>, Operation<AppendPartArgs, AppendResult>,
+    Operation<GetXattrArgs, std::string_view>, Operation<SetXattrArgs, ChangeInfo>,
+    Operation<ListXattrsArgs, ListXattrsResult>, Operation<RemoveXattrArgs, ChangeInfo>,
     Operation<DestroySessionArgs>, Operation<DestroyClientidArgs>, Operation<BackchannelCtlArgs>,
     Operation<BindConnToSessionArgs, BindConnToSessionResult>>;
 

@@ -8,6 +8,9 @@
 
 namespace rangefs {
 
+/// Each form of an ACL must convert back to the same one, and no conversion may widen access.
+/// Returns whether `input` gave a valid NFSv4 ACL.
+bool fuzz_acls(std::string_view input);
 /// Whatever decodes as a wire type must encode to bytes that decode to the same value.
 void fuzz_decoders(std::string_view input);
 /// The records of a stream must not depend on how the stream is split into reads.

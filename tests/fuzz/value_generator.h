@@ -94,17 +94,27 @@ class ValueGenerator {
   }
   void generate(nfs::Bitmap& bitmap) {
     if (take_rare_flag(8)) bitmap = nfs::get_known_attributes();
-    for (size_t count = take_index(3); count > 0; --count) bitmap.bits[take_index(80)] = true;
+    for (size_t count = take_index(3); count > 0; --count) bitmap.bits[take_index(96)] = true;
   }
   void generate(nfs::EncodedAttributes& encoded) {
     using nfs::Attr;
     nfs::Attributes attributes;
     for (size_t count = take_index(3); count > 0; --count) {
-      attributes.mask.set(pick_value({Attr::kSize, Attr::kMode, Attr::kOwner, Attr::kOwnerGroup,
-                                      Attr::kTimeModifySet, Attr::kTimeAccessSet, Attr::kChange}));
+      attributes.mask.set(
+          pick_value({Attr::kSize, Attr::kMode, Attr::kOwner, Attr::kOwnerGroup,
+                      Attr::kTimeModifySet, Attr::kTimeAccessSet, Attr::kChange, Attr::kAcl,
+                      Attr::kModeUmask, Attr::kAccessAcl, Attr::kDefaultAcl}));
     }
     if (attributes.mask.has_any()) {
       (*this)(attributes.size, attributes.mode, attributes.owner, attributes.time_modify_set);
+      (*this)(attributes.acl, attributes.mode_umask);
+      attributes.access_acl = {{AclTag::kOwner, 0, 7},
+                               {AclTag::kOwningGroup},
+                               {AclTag::kMask, 0, 7},
+                               {AclTag::kOther},
+                               {AclTag::kUser}};
+      generate_fields(attributes.access_acl.back());
+      attributes.default_acl = attributes.access_acl;
       attributes.owner_group = attributes.owner;
       attributes.time_access_set = attributes.time_modify_set;
     }

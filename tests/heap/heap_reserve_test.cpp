@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <filesystem>
 #include <fstream>
 #include <list>
 
@@ -63,6 +64,31 @@ TEST_F(HeapReserveTest, LimitsTheReserveAndReturnsFreedMemory) {
   state.clear();
   adjust_heap_reserve(/*is_busy=*/false);
   EXPECT_LT(read_resident_mib(), initial_mib + 32);
+}
+
+/// Whether the mapping that contains `address` has MADV_HUGEPAGE.
+bool has_huge_page_flag(const void* address) {
+  std::ifstream mappings{"/proc/self/smaps"};
+  bool is_selected = false;
+  for (std::string line; std::getline(mappings, line);) {
+    if (void* start = nullptr, *end = nullptr;
+        std::sscanf(line.c_str(), "%p-%p", &start, &end) == 2) {
+      is_selected = start <= address && address < end;
+    }
+    if (is_selected && line.starts_with("VmFlags:")) return line.find(" hg") != std::string::npos;
+  }
+  return false;
+}
+
+TEST_F(HeapReserveTest, GrowthBeyondTheReserveUsesHugePagesIfTheKernelHasThem) {
+  constexpr size_t kSize = size_t{1} << 30;
+  const int64_t initial_mib = read_resident_mib();
+  map_huge_heap(kSize);
+  EXPECT_LT(read_resident_mib(), initial_mib + 8);
+  std::string buffer;
+  buffer.reserve(kSize / 4 * 3);
+  EXPECT_EQ(has_huge_page_flag(buffer.data() + buffer.capacity() / 2),
+            std::filesystem::exists("/sys/kernel/mm/transparent_hugepage"));
 }
 
 }  // namespace

@@ -2,12 +2,14 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sys/file.h>
 
 #include "cli/group/local_group.h"
 #include "kernel/guest.h"
 #include "mount/support/mount_fixture.h"
 #include "rangefs/client.h"
 #include "support/tcp_proxy.h"
+#include "wire/nfs4_acl.h"
 
 namespace rangefs {
 namespace {
@@ -106,6 +108,50 @@ TEST_P(MinorVersionTest, HandsOverLocksInBothDirections) {
 
 INSTANTIATE_TEST_SUITE_P(Versions, MinorVersionTest, ::testing::Values(1, 2));
 
+TEST_F(KernelClientTest, SharesAclsAndExtendedAttributesWithTheLibrary) {
+  start_guest(90);
+  Agent& root = guest_->get_agent();
+  const auto library = client::Client::connect({.addresses = {server_->get_address()}}).value();
+  const auto read_attribute = [&](const char* name) {
+    std::string value(4096, '\0');
+    const int64_t size = root.make_call(
+        SYS_getxattr, {"/mnt/books/ledger", name, {value.data(), value.size()}, value.size()});
+    return size < 0 ? std::to_string(size) : value.substr(0, size);
+  };
+  const Acl inherited = Acl::parse_text("u::rw,u:1017:rw,g::-,o::-").value();
+  std::string aces = encode_xdr(nfs::convert_to_aces({make_mode_acl(0755), inherited}, true));
+  ASSERT_EQ(root.make_call(SYS_mkdirat, {AT_FDCWD, "/mnt/books", 0755}), 0);
+  ASSERT_EQ(
+      root.make_call(SYS_setxattr,
+                     {"/mnt/books", "system.nfs4_acl", {aces.data(), aces.size()}, aces.size(), 0}),
+      0);
+  root.make_call(SYS_umask, {077});
+  ASSERT_EQ(root.close_file(root.open_file("/mnt/books/ledger", O_RDWR | O_CREAT | O_EXCL)), 0);
+  ASSERT_EQ(root.close_file(root.open_file("/mnt/plain")), 0);
+  EXPECT_EQ(library->resolve_path("plain")->attributes.mode, 0600);
+  EXPECT_EQ(library->resolve_path("books/ledger")->attributes.access_acl, inherited.format_text());
+  EXPECT_EQ(read_attribute("system.nfs4_acl"),
+            encode_xdr(nfs::convert_to_aces({inherited}, false)));
+
+  ASSERT_EQ(root.make_call(SYS_setxattr, {"/mnt/books/ledger", "user.reviewer", "kim", 3, 0}), 0);
+  const client::Handle handle = library->resolve_path("books/ledger")->handle;
+  EXPECT_EQ(library->get_extended_attribute(handle, "user.reviewer"), "kim");
+  ASSERT_TRUE(library->change_extended_attribute(handle, {"user.month", "May"}));
+  EXPECT_EQ(read_attribute("user.month"), "May");
+  ASSERT_EQ(root.make_call(SYS_removexattr, {"/mnt/books/ledger", "user.reviewer"}), 0);
+  std::array<char, 100> names{};
+  EXPECT_GT(root.make_call(SYS_listxattr, {"/mnt/books/ledger", &names, names.size()}), 0);
+  const std::string list{names.data(), names.size()};
+  EXPECT_THAT(list, testing::AllOf(testing::HasSubstr("user.month"),
+                                   testing::Not(testing::HasSubstr("reviewer"))));
+
+  Agent& clerk = fork_agent(root);
+  clerk.set_credentials(1017, 500);
+  ASSERT_EQ(clerk.close_file(clerk.open_file("/mnt/books/ledger", O_RDWR)), 0);
+  ASSERT_TRUE(library->set_attributes(handle, {.access_acl = "u::rw,u:1018:rw,g::-,o::-"}));
+  EXPECT_EQ(clerk.open_file("/mnt/books/ledger", O_RDWR), -EACCES);
+}
+
 TEST_F(KernelClientTest, ReclaimsDelegatedAndServerLocks) {
   start_guest(90);
   MountProcess& mount = start_mount();
@@ -189,10 +235,13 @@ class KernelClusterTest : public KernelClientTest {
     proxy_.emplace(find_primary(root));
     guest_.emplace();
     // Linux ignores the port of a referral, which is why a group needs a proxy on port 2049.
-    guest_->forward_nfs_port(find_primary(east));
+    east_proxy_.emplace(find_primary(east));
+    guest_->forward_nfs_port(east_proxy_->get_address());
     guest_->mount_server(proxy_->get_address(), "vers=4.2");
     return root.get_nfs_addresses();
   }
+
+  std::optional<TcpProxy> east_proxy_;
 
  private:
   LocalGroup start_group(const std::string& name, int lease_seconds) {
@@ -225,6 +274,26 @@ TEST_F(KernelClusterTest, LostLockFencesTheClientInAnotherGroup) {
   proxy_->hold_traffic();
   ASSERT_EQ(open_file(mount.get_path("guard")).wait_for_lock(0), 0);
   EXPECT_EQ(ledger.agent.write_text(ledger.descriptor, 0, "bad"), -EIO);
+  EXPECT_EQ(read_text_file(mount.get_path("east/ledger")), "old");
+}
+
+TEST_F(KernelClusterTest, GuardPassesOnOnlyAfterAKilledWriteInAnotherGroup) {
+  MountProcess& mount = start_mount(start_cluster(90));
+  const AgentFile guard = open_in_guest("guard");
+  Agent& writer = guard.agent;
+  const AgentFile ledger = open_file(writer, "/mnt/east/ledger", O_RDWR | O_CREAT | O_DIRECT);
+  const int64_t writer_id = writer.make_call(SYS_getpid);
+  ASSERT_EQ(guard.try_lock(0), 0);
+  const AgentFile successor = open_file(mount.get_path("guard"));
+  east_proxy_->hold_traffic();
+  writer.start_call(SYS_pwrite64, {ledger.descriptor, "old", 3, 0});
+  ASSERT_TRUE(
+      wait_until([&] { return east_proxy_->get_buffered_byte_count(Direction::kToServer) > 0; }));
+  ASSERT_EQ(guest_->get_agent().make_call(SYS_kill, {writer_id, SIGKILL}), 0);
+  successor.agent.start_lock(successor.descriptor, F_SETLKW, 0);
+  EXPECT_TRUE(successor.agent.is_call_pending(std::chrono::seconds{3}));
+  east_proxy_->release_traffic();
+  ASSERT_EQ(successor.agent.finish_call(), 0);
   EXPECT_EQ(read_text_file(mount.get_path("east/ledger")), "old");
 }
 
@@ -409,6 +478,8 @@ TEST_P(KilledWriterTest, GuardPassesOnOnlyAfterThePendingDirectWrite) {
     EXPECT_TRUE(wait_until([&] { return !has_guest_locks(); }));
   };
   if (is_during_restart) {
+    // The mount's reclaim bounds would shrink 100 ms after its open, and the write would not wait.
+    server_->get_process().pause();
     proxy_->hold_traffic();
     start_write();
     EXPECT_TRUE(
@@ -436,6 +507,34 @@ TEST_P(KilledWriterTest, GuardPassesOnOnlyAfterThePendingDirectWrite) {
 
 INSTANTIATE_TEST_SUITE_P(KillTimes, KilledWriterTest,
                          ::testing::Values(KillTime::kDuringRestart, KillTime::kAfterReclaim));
+
+// The write begins during the recovery, so it has no slot until after RECLAIM_COMPLETE.
+TEST_F(KernelDefaultsTest, GuardPassesOnOnlyAfterAWriteThatWaitedForTheReclaims) {
+  start_guest(90);
+  const AgentFile guard = open_in_guest("guard");
+  Agent& writer = guard.agent;
+  const AgentFile ledger = open_file(writer, "/mnt/ledger", O_RDWR | O_CREAT | O_DIRECT);
+  const int64_t writer_id = writer.make_call(SYS_getpid);
+  ASSERT_EQ(guard.try_lock(0), 0);
+  server_->restart();
+  proxy_->set_delay(Direction::kToServer, std::chrono::milliseconds{700});
+  fork_agent(guest_->get_agent()).start_call(SYS_unlinkat, {AT_FDCWD, "/mnt/absent", 0});
+  ASSERT_TRUE(wait_until([&] {
+    return run_command({get_program_path(), "admin", "--data-dir", server_->get_data_directory(),
+                        "--json", "clients"})
+               .output.find("Linux NFS") != std::string::npos;
+  }));
+  proxy_->hold_traffic();
+  writer.start_call(SYS_pwrite64, {ledger.descriptor, "old", 3, 0});
+  ASSERT_TRUE(writer.is_call_pending(std::chrono::milliseconds{500}));
+  ASSERT_EQ(guest_->get_agent().make_call(SYS_kill, {writer_id, SIGKILL}), 0);
+  ASSERT_TRUE(wait_until([&] { return !has_guest_locks(); }));
+  proxy_->release_traffic();
+  MountProcess& mount = start_mount();
+  const AgentFile observer = open_file(mount.get_path());
+  ASSERT_EQ(open_file(mount.get_path("guard")).wait_for_lock(0), 0);
+  EXPECT_EQ(observer.agent.read_text(observer.descriptor), "old");
+}
 
 TEST_F(KernelDefaultsTest, LocksOutlastAModeChangeAndARestart) {
   start_guest(90);
@@ -466,6 +565,68 @@ TEST_F(KernelDefaultsTest, AllocatesPunchesAndSeeks) {
   EXPECT_EQ(agent.make_call(SYS_lseek, {descriptor, 0, SEEK_DATA}), kRecordSize);
   EXPECT_EQ(agent.make_call(SYS_lseek, {descriptor, kRecordSize, SEEK_HOLE}), 3 * kRecordSize);
   EXPECT_EQ(agent.make_call(SYS_lseek, {descriptor, 3 * kRecordSize, SEEK_DATA}), -ENXIO);
+}
+
+TEST_F(KernelDefaultsTest, AFullQuotaFailsTheSyncOfNewBlocksOnly) {
+  start_guest(90);
+  const auto [agent, descriptor] = open_in_guest();
+  ASSERT_EQ(agent.write_text(descriptor, 0, "first"), 5);
+  ASSERT_EQ(agent.make_call(SYS_fsync, {descriptor}), 0);
+  ASSERT_EQ(run_command({get_program_path(), "admin", "--data-dir", server_->get_data_directory(),
+                         "set-quota", "/", "--bytes", "4K", "--files", "2"})
+                .exit_code,
+            0);
+  EXPECT_EQ(agent.make_call(SYS_mkdirat, {AT_FDCWD, "/mnt/directory", 0700}), -EDQUOT);
+  EXPECT_EQ(agent.make_call(SYS_fallocate, {descriptor, 0, 0, 1 << 20}), -EDQUOT);
+  ASSERT_EQ(agent.write_text(descriptor, 0, "again"), 5);
+  EXPECT_EQ(agent.make_call(SYS_fsync, {descriptor}), 0);
+  ASSERT_EQ(agent.write_text(descriptor, 1 << 20, "excess"), 6);
+  EXPECT_EQ(agent.make_call(SYS_fsync, {descriptor}), -EDQUOT);
+}
+
+TEST_F(KernelDefaultsTest, CopiesWithinTheServer) {
+  constexpr int64_t kSize = 3 << 20;
+  start_guest(90);
+  const auto [agent, source] = open_in_guest("source");
+  ASSERT_EQ(agent.write_text(source, kSize - 4, "last"), 4);
+  const int destination = agent.open_file("/mnt/copy");
+  for (int64_t total = 0; total < kSize;) {
+    const int64_t count =
+        agent.make_call(SYS_copy_file_range, {source, 0, destination, 0, kSize, 0});
+    ASSERT_GT(count, 0);
+    total += count;
+  }
+  EXPECT_EQ(guest_->get_call_count("COPY"), 3);
+  EXPECT_EQ(guest_->get_call_count("WRITE"), 1);
+  EXPECT_EQ(agent.read_text(destination, kSize - 5, 9), std::string("\0last", 5));
+}
+
+TEST_F(KernelDefaultsTest, ReadsAndLocksASnapshotsFileAcrossARestart) {
+  start_guest(6);
+  const auto [agent, descriptor] = open_in_guest();
+  ASSERT_EQ(agent.write_text(descriptor, 0, "old"), 3);
+  ASSERT_EQ(agent.make_call(SYS_fsync, {descriptor}), 0);
+  ASSERT_EQ(run_command({get_program_path(), "admin", "--data-dir", server_->get_data_directory(),
+                         "create-snapshot", "sunday"})
+                .exit_code,
+            0);
+  ASSERT_EQ(agent.write_text(descriptor, 0, "new"), 3);
+  ASSERT_EQ(agent.make_call(SYS_fsync, {descriptor}), 0);
+  const std::string path = "/mnt/.snapshot/sunday/ledger";
+  EXPECT_EQ(agent.make_call(SYS_openat, {AT_FDCWD, path, O_RDWR}), -EROFS);
+  const int old_descriptor =
+      static_cast<int>(agent.make_call(SYS_openat, {AT_FDCWD, path, O_RDONLY}));
+  ASSERT_GE(old_descriptor, 0);
+  EXPECT_EQ(agent.make_call(SYS_flock, {old_descriptor, LOCK_SH}), 0);
+  server_->restart();
+  EXPECT_EQ(agent.read_text(old_descriptor, 0, 3), "old");
+  const int copy = agent.open_file("/mnt/copy");
+  EXPECT_EQ(agent.make_call(SYS_copy_file_range, {old_descriptor, 0, copy, 0, 3, 0}), 3);
+  EXPECT_EQ(agent.read_text(copy, 0, 3), "old");
+  EXPECT_EQ(agent.make_call(SYS_flock, {old_descriptor, LOCK_UN}), 0);
+  EXPECT_EQ(agent.make_call(SYS_close, {old_descriptor}), 0);
+  EXPECT_EQ(agent.write_text(descriptor, 0, "end"), 3);
+  EXPECT_EQ(agent.make_call(SYS_fsync, {descriptor}), 0);
 }
 
 TEST_F(KernelClientTest, FlushPastTheGuardsLimitFailsAndKeepsTheAdjacentRecord) {

@@ -13,6 +13,10 @@ add_executable(file_system_benchmark benchmark/file_system_benchmark.cpp)
 target_link_libraries(file_system_benchmark PRIVATE rangefs_base benchmark::benchmark)
 target_include_directories(file_system_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/src)
 
+add_executable(delay_proxy benchmark/delay_proxy.cpp)
+target_link_libraries(delay_proxy PRIVATE rangefs_net)
+target_include_directories(delay_proxy PRIVATE ${PROJECT_SOURCE_DIR}/src)
+
 pkg_check_modules(fuse3 REQUIRED IMPORTED_TARGET fuse3)
 add_executable(null_file_system benchmark/null_file_system.cpp)
 target_link_libraries(null_file_system PRIVATE PkgConfig::fuse3)

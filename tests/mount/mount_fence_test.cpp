@@ -1,6 +1,6 @@
 // The fence's decisions, without a kernel.
 
-#include "mount/fencing/mount_fence.h"
+#include "posix/fencing/mount_fence.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
@@ -33,7 +33,7 @@ class MountFenceTest : public testing::Test {
  protected:
   bool admit_request(FenceRequest request) {
     request.id = ++last_id_;
-    return fence_.admit_request(request, TimePoint{});
+    return fence_.admit_request(request);
   }
 
   MountFence fence_;
@@ -86,6 +86,22 @@ TEST_F(MountFenceTest, RequestsFromBeforeALossStayStaleAfterTheFence) {
   EXPECT_TRUE(fence_.has_stale_request(1));
   EXPECT_FALSE(fence_.has_stale_request(2));
   EXPECT_FALSE(fence_.has_stale_request(3));
+}
+
+TEST_F(MountFenceTest, FinishedRequestsAreNeitherStaleNorPending) {
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(admit_request({.thread_id = 1, .node_id = 5}));
+    fence_.add_lost_lock(kFileHandle, kOwnerId);
+    fence_.remove_description(kFileHandle);
+  }
+  for (const uint64_t request_id : {1, 2}) {
+    EXPECT_TRUE(fence_.has_stale_request(1));
+    EXPECT_TRUE(fence_.has_pending_change(5));
+    EXPECT_FALSE(fence_.has_pending_change(6));
+    EXPECT_TRUE(fence_.finish_request(request_id).has_value());
+  }
+  EXPECT_FALSE(fence_.has_stale_request(1));
+  EXPECT_FALSE(fence_.has_pending_change(5));
 }
 
 TEST_F(MountFenceTest, RevokedCallersAndDescriptionsCanOnlyRelease) {

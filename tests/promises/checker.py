@@ -122,6 +122,7 @@ class Checker:
             self.check_exclusion(locks)
             self.check_refusals(locks)
         self.check_errors()
+        self.check_fenced_files()
         self.check_deadlines()
         accesses = self.by_operation["read"] + self.by_operation["write"]
         for calls in group_calls(accesses, lambda call: (call["path"], call["record"])).values():
@@ -246,8 +247,8 @@ class Checker:
                 continue
             if status == "EIO" and self.is_recall_overdue(call):
                 self.counts["overdue recalls"] += 1
-            elif status == "EIO" and self.is_opened_before_fencing(call):
-                self.counts["errors of files opened just before fencing"] += 1
+            elif status == "EIO" and self.is_open_at_loss_report(call):
+                self.counts["errors of files opened between a loss and its report"] += 1
             elif status == "EIO" and self.is_change_beside_lost_file(call):
                 self.counts["changes refused until a lost file was closed"] += 1
             else:
@@ -278,27 +279,65 @@ class Checker:
             )
         )
 
-    def is_opened_before_fencing(self, call):
-        """Whether a resumed client opened the file before another group told it of a lost lock."""
+    @functools.cache
+    def find_loss_report(self, fault):
+        """The first call to show that `fault` has cost its client a file, or None. The client
+        had learned of the loss by the end of that call."""
+        reports = (
+            call
+            for call in self.calls.values()
+            if call["status"] == "EIO"
+            and "open_id" in call
+            and fault in self.find_revoking_faults(call)
+            and not self.is_recall_overdue(call)
+        )
+        return min(reports, key=lambda call: call["end"], default=None)
+
+    def is_open_at_loss_report(self, call):
+        """Whether the file of `call`, opened after a fault, was open when its client learned of
+        the loss. The open itself would have shown a loss in its own group."""
         open_call = self.calls.get(call.get("open_id"))
         return open_call and any(
             fault.client == call["client"]
-            and fault.end <= open_call["start"] < fault.end + RETURN_SECONDS
+            and (report := self.find_loss_report(fault))
+            and fault.end <= open_call["start"] < report["end"]
+            and any(
+                other["status"] == "EIO"
+                and get_volume(other) != get_volume(call)
+                and fault in self.find_revoking_faults(other)
+                for other in self.calls.values()
+            )
             # New locks and writes wait while the client's locks elsewhere are past their deadline.
             and not any(
                 other["open_id"] == open_call["id"] and other["status"] == "OK"
                 for operation in ("lock", "write")
                 for other in self.by_file[operation, call["path"]]
             )
-            and any(
-                other["status"] == "EIO"
-                and get_volume(other) != get_volume(call)
-                and open_call["start"] < other["end"]
-                and fault in self.find_revoking_faults(other)
-                for other in self.calls.values()
-            )
             for fault in self.revoking_faults
         )
+
+    def check_fenced_files(self):
+        """Once a client has reported a lost lock, none of its earlier files may work."""
+        for fault in self.revoking_faults:
+            reports = [
+                call
+                for lock_id in self.revoked_lock_ids
+                for call in self.by_lock[lock_id]
+                if call["status"] == "EIO" and self.find_revoking_faults(call)[:1] == [fault]
+            ]
+            if not reports:
+                continue
+            report = min(reports, key=lambda call: call["end"])
+            for operation in ("lock", "read", "write"):
+                for call in self.by_operation[operation]:
+                    if (
+                        call["client"] == fault.client
+                        and self.calls[call["open_id"]]["end"] < fault.start
+                        and call["start"] > report["end"]
+                    ):
+                        self.counts["calls on fenced files"] += 1
+                        if call["status"] == "OK":
+                            self.report_violation("fencing", "a file is not fenced", call, report)
 
     def is_recall_overdue(self, call):
         """Whether `call` needs a recall that a renewing holder has left unanswered for a lease."""

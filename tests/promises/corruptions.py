@@ -61,6 +61,31 @@ def list_corruptions(checker):
         late_write = {**write, **path, **late_times, "id": "late.1", "lock_id": "late.0"}
         yield check, [late_lock, successor, late_write], [stop, *faults]
 
+    # A refused write reports the loss. The fence covers the files from before it, and no others.
+    # These calls follow all others, and are of another client.
+    time = max(call["start"] for call in checker.calls.values()) + 100
+
+    def make_call(template, call_id, offset_seconds, path, **members):
+        times = {"start": time + offset_seconds, "end": time + offset_seconds}
+        return {**template, **times, "id": call_id, "client": "late", "path": path, **members}
+
+    open_call = find_call("open")
+    guard, data = f"{volume}/extra", "/other/extra"
+    stop = Fault("stop_client", time + 1, time + 3, client="late", may_revoke=True)
+    report = [
+        make_call(open_call, "late.0", 0, guard),
+        make_call(lock, "late.1", 0, guard, open_id="late.0"),
+        make_call(open_call, "extra.0", 2, guard, client="extra"),
+        make_call(lock, "extra.1", 2, guard, client="extra", open_id="extra.0"),
+        make_call(write, "late.2", 3.02, guard, open_id="late.0", lock_id="late.1", status="EIO"),
+    ]
+    for check, open_seconds, status in ("fencing", 0, "OK"), ("retention", 3.03, "EIO"):
+        data_calls = [
+            make_call(open_call, "late.3", open_seconds, data),
+            make_call(lock, "late.4", 4, data, open_id="late.3", status=status),
+        ]
+        yield check, report + data_calls, [stop, *faults]
+
 
 def list_undetected_corruptions(checker):
     """Returns the checks that accept their corruption. `checker` must have found no violation."""

@@ -31,6 +31,8 @@ class GroupDataTest : public testing::Test {
  protected:
   static constexpr uint64_t kFirstValue = 0x5eed'1ed6'0000'0000;
 
+  GroupDataTest() { group_.extend_primary_lease(); }
+
   void write_ledger(const std::string& name, const std::vector<uint64_t>& words) {
     const auto client = connect_client(group_.get_nfs_addresses());
     get_value(open_ledger(*client, name).write(0, std::as_bytes(std::span{words})));
@@ -116,7 +118,7 @@ TEST_F(GroupDataTest, DamageIsRepairedFromAnotherMemberAndNeverCopied) {
   write_ledger("ledger", ledger_);
   overwrite_log();
   group_.wait_until_in_sync();
-  for (size_t index = 0; index < 3; ++index) group_.kill_member(index);
+  group_.kill_all();
   // Between them, members a and b have each record intact.
   damage_record(0, 10);
   damage_record(1, 5000);
@@ -365,10 +367,6 @@ class AbandonedHistoryTest : public GroupDataTest, public testing::WithParamInte
     wait_for_commit(group_.get_nfs_addresses());
   }
 
-  void kill_members() {
-    for (size_t index = 0; index < 3; ++index) group_.kill_member(index);
-  }
-
   static void copy_directory(const std::string& source, const std::string& destination) {
     fs::remove_all(destination);
     ASSERT_EQ(run_command({"cp", "-a", source, destination}).exit_code, 0);
@@ -380,8 +378,7 @@ class AbandonedHistoryTest : public GroupDataTest, public testing::WithParamInte
     EtcdClient etcd({.endpoints = {"http://" + group_.get_etcd().get_address()}}, kTestTimeout);
     ASSERT_TRUE(wait_until([&] {
       group_.start_all();
-      for (size_t index = 0; index < 3; ++index) group_.get_process(index).pause();
-      kill_members();
+      group_.kill_all();
       return decode_group_state(etcd.get_entry("/groups/test").value().value().value)
                  .value()
                  .in_sync.size() == 3;
@@ -397,7 +394,7 @@ class AbandonedHistoryTest : public GroupDataTest, public testing::WithParamInte
   /// Leaves member c stopped, with its data directory moved to "abandoned".
   void roll_back() {
     const AdminJson abandoned_epoch = group_.get_status(2)["epoch"];
-    kill_members();
+    group_.kill_all();
     fs::rename(group_.get_data_directory(2), directory_.get_path("abandoned"));
     copy_directory(directory_.get_path("0"), group_.get_data_directory(0));
     if (GetParam() == Rollback::kRestoreImagesWithEtcd) {

@@ -12,7 +12,8 @@ using Node = SimulatedGroup::Node;
 
 constexpr Duration kNever = Duration::max();
 
-class GroupMemberTest : public testing::TestWithParam<uint64_t> {
+/// The parameters are the seed and `GroupMemberOptions::commits_on_all`.
+class GroupMemberTest : public testing::TestWithParam<std::tuple<int, bool>> {
  protected:
   void SetUp() override {
     ASSERT_LT(wait_until_intact(), 5s);
@@ -28,19 +29,46 @@ class GroupMemberTest : public testing::TestWithParam<uint64_t> {
     for (const Node& node : group_.nodes) group_.cut_links.insert({node.name, "etcd"});
   }
 
-  SimulatedGroup group_{GetParam(), 3};
+  SimulatedGroup group_{static_cast<uint64_t>(std::get<0>(GetParam())), 3, std::get<1>(GetParam())};
   Node& primary_ = group_.nodes[0];
   Node& standby_ = group_.nodes[1];
   Node& other_standby_ = group_.nodes[2];
 };
 
-INSTANTIATE_TEST_SUITE_P(Seeds, GroupMemberTest, testing::Values(1, 2));
+using CommitOnAllTest = GroupMemberTest;
+using CommitOnMajorityTest = GroupMemberTest;
+
+INSTANTIATE_TEST_SUITE_P(Seeds, GroupMemberTest,
+                         testing::Combine(testing::Values(1, 2), testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(Seeds, CommitOnAllTest,
+                         testing::Combine(testing::Values(1, 2), testing::Values(true)));
+INSTANTIATE_TEST_SUITE_P(Seeds, CommitOnMajorityTest,
+                         testing::Combine(testing::Values(1, 2), testing::Values(false)));
 
 TEST_P(GroupMemberTest, ReplacesACrashedPrimaryAfterOneLease) {
   group_.crash_node(primary_);
   EXPECT_LT(group_.measure_write_stall(), 1500ms);
   group_.start_node(primary_);
   EXPECT_LT(wait_until_intact(), 2s);
+}
+
+TEST_P(GroupMemberTest, AnExitNoticeToOneStandbyEndsTheWaitForTheLease) {
+  const ExitNotice notice{group_.etcd_state->epoch, primary_.process_id};
+  group_.crash_node(primary_);
+  other_standby_.member->receive_exit_notice(notice, group_.get_local_time(other_standby_));
+  EXPECT_LT(group_.measure_write_stall(), group_.get_lease() / 2);
+}
+
+TEST_P(GroupMemberTest, AnExitNoticeOfAnotherEpochOrProcessReleasesNothing) {
+  const Epoch epoch = group_.etcd_state->epoch;
+  for (Node* node : {&standby_, &other_standby_}) {
+    const TimePoint now = group_.get_local_time(*node);
+    node->member->receive_exit_notice({epoch + 1, primary_.process_id}, now);
+    node->member->receive_exit_notice({epoch, primary_.process_id + 1}, now);
+  }
+  group_.run_for(2s);
+  EXPECT_EQ(group_.etcd_state->epoch, epoch);
+  EXPECT_EQ(group_.find_serving_node(), &primary_);
 }
 
 TEST_P(GroupMemberTest, AFullPrimaryHandsOverOnlyIfTwoStandbysHaveSpace) {
@@ -115,6 +143,14 @@ TEST_P(GroupMemberTest, ReplacesAPrimaryThatCannotSend) {
   EXPECT_NE(group_.find_serving_node(), &primary_);
 }
 
+TEST_P(GroupMemberTest, ReplacesAPrimaryWhoseLogDoesNotReachItsOnlyStandby) {
+  group_.nodes_with_lost_batches = {"a"};
+  group_.cut_links = {{"a", "c"}, {"c", "a"}};
+  group_.run_for(100ms);
+  EXPECT_LT(group_.measure_write_stall(), 12s);
+  EXPECT_NE(group_.find_serving_node(), &primary_);
+}
+
 TEST_P(GroupMemberTest, KeepsThePrimaryThroughAStallOfEveryDisk) {
   for (Node& node : group_.nodes) node.is_disk_stalled = true;
   group_.run_for(3s);
@@ -130,7 +166,7 @@ TEST_P(GroupMemberTest, ReplacesAPrimaryWhoseDiskStalls) {
   EXPECT_LT(group_.measure_write_stall(), 1200ms);
 }
 
-TEST_P(GroupMemberTest, RecoversWhenThePrimaryLosesEtcdAndAStandby) {
+TEST_P(CommitOnAllTest, RecoversWhenThePrimaryLosesEtcdAndAStandby) {
   group_.cut_links = {{"a", "etcd"}};
   group_.crash_node(other_standby_);
   EXPECT_LT(group_.measure_write_stall(), 4s);
@@ -238,6 +274,57 @@ TEST(ElectionTest, ARestartedMemberComparesLogsAgainBeforeItsPromotion) {
   EXPECT_EQ(report_member("c", 3), Role::Kind::kPrimary);
 }
 
+TEST(ElectionTest, AVoterCountsOnlyAfterThePreviousEpochAndWithoutALongerLog) {
+  const GroupState state{.version = 1,
+                         .epoch = 2,
+                         .primary = "b",
+                         .primary_process_id = 2,
+                         .store_id = "s",
+                         .in_sync = {{"a", 1}, {"b", 2}, {"c", 3}},
+                         .commits_on_majority = true};
+  const TimePoint epoch_time = TimePoint{} + 2s;
+  const auto make_disk = [](uint64_t disk_id) {
+    return DiskState{.is_ready = true, .store_id = "s", .disk_id = disk_id, .tail = {1, 9}};
+  };
+  const auto is_promoted = [&](const std::function<void(Heartbeat&)>& change_report_of_c) {
+    GroupMember member({.name = "b", .members = {"a", "b", "c"}, .process_id = 2}, {});
+    member.receive_etcd_reply({true, state}, epoch_time);
+    for (const Replica& voter : {state.in_sync[0], state.in_sync[2]}) {
+      Heartbeat report{.sender = voter.name,
+                       .recipient = "b",
+                       .process_id = voter.disk_id,
+                       .echo_process_id = 2,
+                       .echo_time = epoch_time,
+                       .state = state,
+                       .disk = make_disk(voter.disk_id),
+                       .is_promising = false};
+      if (voter.name == "c") change_report_of_c(report);
+      member.receive_heartbeat(report, epoch_time);
+    }
+    static_cast<void>(member.run_timers(make_disk(2), epoch_time));
+    return member.get_role().kind == Role::Kind::kPrimary;
+  };
+  EXPECT_TRUE(is_promoted([](Heartbeat&) {}));
+  EXPECT_FALSE(is_promoted([](Heartbeat& report) { ++report.disk.tail.position; }));
+  EXPECT_FALSE(is_promoted([](Heartbeat& report) { --report.state->epoch; }));
+  EXPECT_FALSE(is_promoted([](Heartbeat& report) { report.echo_time -= 1ms; }));
+  EXPECT_FALSE(is_promoted([](Heartbeat& report) { report.is_promising = true; }));
+}
+
+TEST_P(CommitOnMajorityTest, AnAcknowledgementCountsOnlyUnderItsSendersPromise) {
+  cut_etcd();
+  group_.run_for(2s);
+  group_.cut_links.insert({"c", "a"});
+  standby_.is_disk_stalled = true;
+  group_.run_for(1100ms);
+  ASSERT_EQ(group_.find_serving_node(), &primary_);
+  const CommitPositions positions = primary_.member->get_commit_positions();
+  primary_.member->record_acknowledgement(1, {"c", other_standby_.disk.disk_id},
+                                          primary_.disk.log.back(),
+                                          group_.get_local_time(primary_));
+  EXPECT_EQ(primary_.member->get_commit_positions(), positions);
+}
+
 TEST(ElectionTest, ANewGroupHasTheStoreThatItsMembersExpect) {
   for (const std::string expected_store_id : {"", "s", "other"}) {
     SCOPED_TRACE(expected_store_id);
@@ -273,7 +360,7 @@ TEST_P(GroupMemberTest, ALateClaimWaitsForALeaseGrantedAfterItWasSent) {
   EXPECT_THAT(group_.find_serving_node(), testing::AnyOf(&standby_, &other_standby_));
 }
 
-TEST_P(GroupMemberTest, ANewPrimaryOverwritesNoInSyncCopyBeforeItsFirstCommit) {
+TEST_P(CommitOnAllTest, ANewPrimaryOverwritesNoInSyncCopyBeforeItsFirstCommit) {
   group_.crash_node(primary_);
   ASSERT_LT(group_.run_until([&] { return group_.etcd_state->epoch == 2; }, 5s), kNever);
   const bool is_standby_elected = group_.etcd_state->primary == standby_.name;
@@ -289,14 +376,17 @@ TEST_P(GroupMemberTest, ANewPrimaryOverwritesNoInSyncCopyBeforeItsFirstCommit) {
 }
 
 TEST_P(GroupMemberTest, AnElectedMemberGetsMoreThanALeaseToStart) {
+  // With equal logs, the elected member does not release its epoch for a longer one.
+  group_.entries_per_tick = 0;
+  group_.run_for(200ms);
   group_.step_down(primary_, "");
   ASSERT_LT(group_.run_until([&] { return group_.etcd_state->epoch == 2; }, 5s), kNever);
   Node& elected = group_.nodes.at(group_.etcd_state->primary.at(0) - 'a');
   ASSERT_LT(group_.run_until([&] { return primary_.member->get_state()->epoch == 2; }, 5s), kNever);
   elected.is_paused = true;
   const Duration claim_delay = group_.run_until([&] { return group_.etcd_state->epoch > 2; }, 5s);
-  EXPECT_GT(claim_delay, 1150ms);
-  EXPECT_LT(claim_delay, 1500ms);
+  EXPECT_GT(claim_delay, group_.get_lease() * 115 / 100);
+  EXPECT_LT(claim_delay, group_.get_lease() * 150 / 100);
 }
 
 TEST_P(GroupMemberTest, ALateJoinCannotAddAStandbyThatHasFallenBehind) {
@@ -340,7 +430,7 @@ TEST_P(GroupMemberTest, AWholeSetOfOldImagesDoesNotServeBelowTheRecordedPosition
   EXPECT_THAT(group_.describe_nodes(), testing::HasSubstr("it is an older image"));
 }
 
-TEST_P(GroupMemberTest, AMajorityOfRecentImagesWaitsForTheWholeInSyncSet) {
+TEST_P(CommitOnAllTest, AMajorityOfRecentImagesWaitsForTheWholeInSyncSet) {
   group_.run_for(40s);
   std::array old_images = {standby_.disk, other_standby_.disk};
   group_.run_for(1s);
@@ -364,7 +454,7 @@ TEST_P(GroupMemberTest, AfterAPowerLossAnEmptyMemberReplacesALostOne) {
   EXPECT_LT(group_.measure_write_stall(), 3s);
 }
 
-TEST_P(GroupMemberTest, OneUninterruptedMemberSufficesForATakeover) {
+TEST_P(CommitOnAllTest, OneUninterruptedMemberSufficesForATakeover) {
   for (Node* node : {&primary_, &standby_}) group_.crash_node(*node);
   group_.start_node(standby_);
   EXPECT_LT(group_.measure_write_stall(), 3s);
@@ -403,13 +493,13 @@ TEST_P(GroupMemberTest, APreviousLeaseDelaysATakeoverOnlyWhileItsHolderMayServe)
   EXPECT_LT(group_.measure_write_stall(), 3s);
 }
 
-TEST_P(GroupMemberTest, RecordsTheCommitPositionAtGrowingIntervals) {
+TEST_P(CommitOnAllTest, RecordsTheCommitPositionAtGrowingIntervals) {
   const uint64_t version = group_.etcd_state->version;
   group_.run_for(70s);
   EXPECT_THAT(group_.etcd_state->version - version, testing::AnyOf(5, 6));
 }
 
-TEST_P(GroupMemberTest, AStandbyReportsAPrimaryWithoutItsLease) {
+TEST_P(CommitOnAllTest, AStandbyReportsAPrimaryWithoutItsLease) {
   cut_etcd();
   other_standby_.is_paused = true;
   group_.run_for(3s);
@@ -479,6 +569,153 @@ TEST_P(GroupMemberTest, AMemberThatOutlivedItsGroupFollowsTheRebuiltOne) {
   other_standby_ = std::move(survivor);
   EXPECT_LT(group_.measure_write_stall(), 3s);
   EXPECT_LT(wait_until_intact(), 3s);
+}
+
+TEST_P(CommitOnMajorityTest, NoSingleStandbyOrDiskDelaysACommit) {
+  for (bool* fault :
+       {&standby_.is_paused, &other_standby_.is_disk_stalled, &primary_.is_disk_stalled}) {
+    *fault = true;
+    for (int count = 0; count < 10; ++count) EXPECT_LT(group_.measure_write_stall(), 100ms);
+    *fault = false;
+    group_.run_for(10s);
+    ASSERT_EQ(group_.etcd_state->in_sync.size(), 3);
+  }
+  EXPECT_EQ(group_.etcd_state->epoch, 1);
+}
+
+TEST_P(CommitOnMajorityTest, APrimaryThatStepsDownAndRestartsDoesNotNeedAnAbsentVoter) {
+  group_.crash_node(other_standby_);
+  group_.run_for(50ms);
+  group_.entries_per_tick = 0;
+  group_.run_for(50ms);  // The successor gets the log first.
+  group_.step_down(primary_, "b");
+  group_.crash_node(primary_);
+  group_.run_for(2s);
+  ASSERT_EQ(group_.etcd_state->in_sync.size(), 3);
+  group_.entries_per_tick = 1;
+  group_.start_node(primary_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(CommitOnMajorityTest, ASuccessorDoesNotYieldToUncommittedEntriesOfARestartedPrimary) {
+  group_.crash_node(other_standby_);
+  group_.run_for(50ms);
+  group_.entries_per_tick = 0;
+  group_.run_for(50ms);
+  primary_.disk.log.push_back(primary_.disk.log.back() + 1);
+  primary_.disk.durable_count = primary_.disk.log.size();
+  group_.step_down(primary_, "b");
+  group_.crash_node(primary_);
+  group_.run_for(2s);
+  ASSERT_EQ(group_.etcd_state->in_sync.size(), 3);
+  group_.entries_per_tick = 1;
+  group_.start_node(primary_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+  EXPECT_EQ(group_.find_serving_node(), &standby_);
+}
+
+TEST_P(CommitOnMajorityTest, ALaggingSuccessorWaitsForThePrimaryThatSteppedDown) {
+  group_.cut_links = {{"a", "b"}};
+  group_.run_for(150ms);
+  group_.crash_node(other_standby_);
+  group_.cut_links.clear();
+  group_.step_down(primary_, "b");
+  group_.crash_node(primary_);
+  other_standby_.disk = group_.make_empty_disk();
+  group_.start_node(other_standby_);
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  group_.start_node(primary_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(CommitOnMajorityTest, StandbysFailInTurnDuringAnEtcdOutage) {
+  cut_etcd();
+  group_.run_for(2s);
+  for (Node* node : {&standby_, &other_standby_}) {
+    node->is_paused = true;
+    group_.run_for(2s);
+    EXPECT_LT(group_.measure_write_stall(), 100ms);
+    node->is_paused = false;
+    group_.run_for(1s);
+  }
+}
+
+TEST_P(CommitOnMajorityTest, AFailedStandbyNeedsNoEtcd) {
+  cut_etcd();
+  group_.crash_node(other_standby_);
+  EXPECT_EQ(group_.run_until([&] { return group_.find_serving_node() != &primary_; }, 20s), kNever);
+  EXPECT_LT(group_.measure_write_stall(), 100ms);
+}
+
+TEST_P(CommitOnMajorityTest, AStandbyThatAloneLosesThePrimaryDoesNotDeposeIt) {
+  group_.cut_links = {{"a", "etcd"}, {"a", "b"}, {"b", "a"}};
+  group_.run_for(10s);
+  EXPECT_EQ(group_.etcd_state->epoch, 1);
+  EXPECT_LT(group_.measure_write_stall(), 100ms);
+}
+
+TEST_P(CommitOnMajorityTest, ReportsTheLagOfAVoter) {
+  other_standby_.is_disk_stalled = true;
+  group_.run_for(300ms);
+  for (const Node* node : {&primary_, &standby_}) {
+    const auto lags = node->member->list_lags(group_.get_local_time(*node));
+    EXPECT_THAT(lags.at("c"), testing::AllOf(testing::Gt(150ms), testing::Lt(350ms)));
+    EXPECT_LT(lags.at("b"), 100ms);
+  }
+}
+
+TEST_P(CommitOnMajorityTest, ALaggingVoterDoesNotTakeOverWithARestartedOne) {
+  SimulatedGroup::Disk old_image = standby_.disk;
+  old_image.is_old_image = true;
+  group_.cut_links = {{"a", "c"}};
+  group_.run_for(200ms);
+  for (Node* node : {&primary_, &standby_}) group_.crash_node(*node);
+  standby_.disk = old_image;
+  group_.start_node(standby_);
+  group_.cut_links.clear();
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  EXPECT_THAT(group_.describe_nodes(), testing::HasSubstr("the last writes may be only on"));
+  group_.start_node(primary_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(CommitOnMajorityTest, AfterAPowerLossTwoOfThreeVotersWaitForTheThird) {
+  for (Node& node : group_.nodes) group_.crash_node(node);
+  for (Node* node : {&primary_, &standby_}) group_.start_node(*node);
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  EXPECT_THAT(group_.describe_nodes(), testing::HasSubstr("in-sync members: [c]; start them"));
+  other_standby_.disk = group_.make_empty_disk();
+  group_.start_node(other_standby_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(CommitOnMajorityTest, AfterAPowerLossTwoMembersServeIfTheThirdWasAbsentBefore) {
+  group_.crash_node(other_standby_);
+  group_.run_for(1s);
+  for (Node* node : {&primary_, &standby_}) group_.crash_node(*node);
+  for (Node* node : {&primary_, &standby_}) group_.start_node(*node);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(CommitOnMajorityTest, StopsAndSaysWhyAfterTheLossOfTwoDisks) {
+  for (Node* node : {&primary_, &standby_}) {
+    group_.crash_node(*node);
+    node->disk = group_.make_empty_disk();
+    group_.start_node(*node);
+  }
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  EXPECT_THAT(group_.describe_nodes(),
+              testing::HasSubstr("2 of the 3 voters have lost their data"));
+}
+
+TEST_P(GroupMemberTest, TwoRestartedMembersDoNotConfirmAStateToEachOther) {
+  cut_etcd();
+  for (Node* node : {&standby_, &other_standby_}) group_.crash_node(*node);
+  for (Node* node : {&standby_, &other_standby_}) group_.start_node(*node);
+  group_.run_for(100ms);
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  group_.cut_links.erase({"b", "etcd"});
+  EXPECT_LT(group_.measure_write_stall(), 2s);
 }
 
 /// Injects random faults. At most one disk at a time is replaced by an empty or old one.
@@ -611,7 +848,7 @@ TEST_P(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
   uint64_t reduced_set_fault_count = 0;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     SCOPED_TRACE("RANGEFS_FIRST_SEED=" + std::to_string(seed));
-    SimulatedGroup group(seed, std::array{3, 3, 2, 5}[seed % 4]);
+    SimulatedGroup group(seed, std::array{3, 3, 2, 5}[seed % 4], seed % 7 < 2);
     FaultInjector injector(group);
     if (seed % 5 == 1) group.set_standalone_data(group.nodes.back());
     const bool is_upgraded = seed % 5 >= 3;
@@ -649,7 +886,7 @@ TEST(RollbackScheduleTest, StaysSafeWhileOneInSyncReplicaIsComplete) {
   const uint64_t seed_count = get_environment_number("RANGEFS_SEED_COUNT", 100);
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     SCOPED_TRACE("RANGEFS_FIRST_SEED=" + std::to_string(seed));
-    SimulatedGroup group(seed, std::array{3, 5}[seed % 2]);
+    SimulatedGroup group(seed, std::array{3, 5}[seed % 2], seed % 3 == 0);
     FaultInjector injector(group);
     for (int round = 0; round < 3; ++round) {
       group.run_for(10s);

@@ -90,7 +90,7 @@ TEST_F(MembershipTest, AnOldImageOfAnInSyncDiskCatchesUpInsteadOfServing) {
   ASSERT_TRUE(wait_until([&] {
     group_.start_all();
     for (size_t index = 0; index < 3; ++index) group_.get_process(index).pause();
-    for (size_t index = 0; index < 3; ++index) group_.kill_member(index);
+    group_.kill_all();
     const GroupState state =
         decode_group_state(etcd.get_entry("/groups/test").value().value().value).value();
     return state.in_sync.size() == 3;
@@ -154,7 +154,7 @@ TEST_F(MembershipTest, RecoversAfterEveryProcessIsKilled) {
   group_.start_all();
   CounterWorkload workload(group_.get_nfs_addresses());
   workload.wait_for_increments();
-  for (size_t index = 0; index < 3; ++index) group_.kill_member(index);
+  group_.kill_all();
   group_.get_etcd().kill();
   group_.get_etcd().start();
   group_.start_all();

@@ -45,6 +45,21 @@ class ReplicaNodeTest : public testing::Test {
     return !reply_gates_.empty() && reply_gates_.back()() ? reply_gates_.size() : 0;
   }
 
+  /// Returns null unless every member is in sync.
+  ReplicaNode* wait_for_primary() {
+    ReplicaNode* primary = nullptr;
+    EXPECT_TRUE(wait_until([&] {
+      for (const auto& node : nodes_) {
+        const GroupStatus status = node->get_status();
+        if (status.is_serving && std::ranges::all_of(status.members, &MemberStatus::is_in_sync)) {
+          primary = node.get();
+        }
+      }
+      return primary != nullptr && count_services() > 0;
+    }));
+    return primary;
+  }
+
   TestGroup group_;
   std::mutex mutex_;
   std::vector<std::function<bool()>> reply_gates_;
@@ -54,17 +69,8 @@ class ReplicaNodeTest : public testing::Test {
 };
 
 TEST_F(ReplicaNodeTest, TheSuccessorServesWhileThePreviousPrimaryIsStillCleaningUp) {
-  ReplicaNode* primary = nullptr;
-  ASSERT_TRUE(wait_until([&] {
-    for (const auto& node : nodes_) {
-      const GroupStatus status = node->get_status();
-      if (status.is_serving && std::all_of(status.members.begin(), status.members.end(),
-                                           std::mem_fn(&MemberStatus::is_in_sync))) {
-        primary = node.get();
-      }
-    }
-    return primary != nullptr && count_services() > 0;
-  }));
+  ReplicaNode* primary = wait_for_primary();
+  ASSERT_NE(primary, nullptr);
   const size_t service_count = count_services();
   is_cleanup_blocked_ = true;
   const auto successor = primary->switch_over({});
@@ -72,6 +78,18 @@ TEST_F(ReplicaNodeTest, TheSuccessorServesWhileThePreviousPrimaryIsStillCleaning
   EXPECT_TRUE(
       wait_until([&] { return count_services() > service_count && blocked_cleanup_count_ > 0; }));
   EXPECT_FALSE(primary->get_status().is_serving);
+}
+
+// The start of the successor's service checks that the earlier one may no longer reply.
+TEST_F(ReplicaNodeTest, ACrashReportFencesAPrimaryThatStillRunsAndEndsItsEpoch) {
+  ReplicaNode* primary = wait_for_primary();
+  ASSERT_NE(primary, nullptr);
+  const size_t service_count = count_services();
+  ExitWatch& watch = primary->get_exit_watch();
+  watch.report_crash();
+  ASSERT_TRUE(ExitWatch::run_notifier(watch.get_descriptor()));
+  EXPECT_FALSE(primary->get_status().is_serving);
+  EXPECT_TRUE(wait_until([&] { return count_services() > service_count; }));
 }
 
 TEST(ReplicaNodeStartTest, RejectsAnUnknownNodeAndAnotherGroupsDirectory) {

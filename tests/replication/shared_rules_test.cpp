@@ -53,9 +53,7 @@ class SharedRulesTest : public testing::Test {
         "/v3/kv/deleterange", R"({"key": "AA==", "range_end": "AA=="})", "application/json");
     ASSERT_TRUE(response && response->status == 200);
   }
-  void kill_all_members() {
-    for (size_t index = 0; index < TestGroup::kMemberCount; ++index) group_.kill_member(index);
-  }
+  void kill_all_members() { group_.kill_all(); }
   tl::expected<void, int> open_file(const char* path) {
     const auto client = client::Client::connect({.addresses = group_.get_nfs_addresses(),
                                                  .connect_timeout = kTestTimeout})

@@ -24,8 +24,8 @@ bool has_prefix(const std::vector<uint64_t>& log, size_t count, uint64_t positio
 
 }  // namespace
 
-SimulatedGroup::SimulatedGroup(uint64_t seed, size_t node_count)
-    : nodes(node_count), random_(seed) {
+SimulatedGroup::SimulatedGroup(uint64_t seed, size_t node_count, bool commits_on_all)
+    : nodes(node_count), commits_on_all_(commits_on_all), random_(seed) {
   for (size_t index = 0; index < node_count; ++index) {
     nodes[index].name = std::string(1, static_cast<char>('a' + index));
     nodes[index].disk = make_empty_disk();
@@ -53,8 +53,10 @@ void SimulatedGroup::start_node(Node& node) {
   GroupMemberOptions options{.name = node.name,
                              .process_id = node.process_id,
                              .protocol_version = node.protocol_version,
+                             .commits_on_all = commits_on_all_,
                              .previous_lease = node.previous_lease};
   for (const Node& other : nodes) options.members.push_back(other.name);
+  options.timing.lease = get_lease();
   node.member = std::make_unique<GroupMember>(options, get_local_time(node));
 }
 
@@ -91,7 +93,7 @@ void SimulatedGroup::deliver_when_running(Node& node, uint64_t process_id,
                                           const std::function<void()>& deliver) {
   if (!node.member || node.process_id != process_id) return;
   if (node.is_paused) {
-    return schedule_event(draw_below(200) * 1ms,
+    return schedule_event(draw_below(redelivery_milliseconds) * 1ms,
                           [=, this, &node] { deliver_when_running(node, process_id, deliver); });
   }
   deliver();
@@ -245,6 +247,7 @@ void SimulatedGroup::pull_log(Node& standby, const Role& role) {
     }
     primary.member->record_acknowledgement(role.epoch, replica, durable_position,
                                            get_local_time(primary));
+    if (nodes_with_lost_batches.contains(primary.name)) return;
     const std::vector<uint64_t> entries(log.begin() + count, log.end());
     send_message(primary.name, standby, [=, this, &standby] {
       if (!is_unchanged()) return;
@@ -262,10 +265,14 @@ void SimulatedGroup::check_entry_versions(const Node& standby,
   }
 }
 
-// The first chunk destroys the standby's copy. The rest arrives only if the primary survives.
+// Unless the standby keeps its copy, the first chunk destroys it, and the rest arrives only if the
+// primary survives.
 void SimulatedGroup::install_snapshot(Node& standby, const Disk& source) {
   if (standby.disk.log.empty()) {
     standby.disk = {random_(), source.store_id, source.log, source.log.size()};
+  } else if (standby.member->must_keep_store(get_local_time(standby))) {
+    standby.disk = {standby.disk.disk_id, source.store_id, source.log, source.log.size(),
+                    standby.disk.is_old_image};
   } else {
     standby.disk = {.disk_id = random_()};
   }
@@ -294,9 +301,10 @@ void SimulatedGroup::check_replies() {
                   get_position(acknowledged_log_, acknowledged_log_.size()))) {
     return report_violation(fmt::format("{} serves without an acknowledged entry", node->name));
   }
+  const uint64_t committed_position = node->member->get_commit_positions().get_committed(
+      get_position(log, node->disk.durable_count));
   for (size_t index = acknowledged_log_.size();
-       index < node->disk.durable_count && log[index] <= node->member->get_commit_position();
-       ++index) {
+       index < log.size() && log[index] <= committed_position; ++index) {
     acknowledged_log_.push_back(log[index]);
     acknowledged_write_time_ = write_times_[log[index]];
   }
@@ -304,12 +312,12 @@ void SimulatedGroup::check_replies() {
 
 void SimulatedGroup::check_in_sync_set() {
   if (!etcd_state) return;
-  for (const Replica& replica : etcd_state->in_sync) {
+  const size_t copy_count = std::ranges::count_if(etcd_state->in_sync, [&](const Replica& replica) {
     const Disk& disk = get_node(replica.name).disk;
-    if (disk.disk_id == replica.disk_id && !disk.is_old_image &&
-        !holds_acknowledged_entries(disk)) {
-      report_violation(fmt::format("{} is in sync without an acknowledged entry", replica.name));
-    }
+    return disk.disk_id != replica.disk_id || disk.is_old_image || holds_acknowledged_entries(disk);
+  });
+  if (copy_count < etcd_state->get_quorum_size()) {
+    report_violation(fmt::format("only {} voters have every acknowledged entry", copy_count));
   }
   if (!acknowledged_log_.empty() && etcd_state->version > 1 && etcd_state->in_sync.size() < 2 &&
       !etcd_state->is_single_copy) {

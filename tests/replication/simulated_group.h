@@ -47,7 +47,7 @@ class SimulatedGroup {
     SegmentCounts segment_counts;
   };
 
-  SimulatedGroup(uint64_t seed, size_t node_count);
+  SimulatedGroup(uint64_t seed, size_t node_count, bool commits_on_all = false);
 
   void run_for(Duration duration);
   /// Returns the elapsed time, or `Duration::max()` if `timeout` passes first.
@@ -68,6 +68,9 @@ class SimulatedGroup {
   /// Whether etcd lists the node's current disk, and that disk holds every acknowledged entry.
   [[nodiscard]] bool is_intact(const Node& node) const;
   [[nodiscard]] bool are_all_intact() const;
+  [[nodiscard]] Duration get_lease() const {
+    return GroupTiming::get_default_lease(commits_on_all_);
+  }
   [[nodiscard]] std::string describe_nodes() const;
   [[nodiscard]] TimePoint get_local_time(const Node& node) const;
   uint64_t draw_below(uint64_t limit) { return random_() % limit; }
@@ -78,6 +81,10 @@ class SimulatedGroup {
   /// The percentage of messages that are lost, duplicated, or delayed by up to three leases.
   uint64_t disorder_percent = 0;
   Duration etcd_request_delay{};
+  /// A message that finds its recipient paused is tried again after less than this.
+  uint64_t redelivery_milliseconds = 200;
+  /// Batches of these nodes do not arrive, unlike their heartbeats.
+  std::set<std::string> nodes_with_lost_batches;
   uint64_t entry_size = 4096;
   int entries_per_tick = 1;
   uint64_t small_reply_bytes_per_tick = 0;
@@ -104,6 +111,7 @@ class SimulatedGroup {
   void check_in_sync_set();
   void report_violation(const std::string& description);
 
+  bool commits_on_all_;
   std::mt19937_64 random_;
   Duration now_{};
   std::multimap<Duration, std::function<void()>> events_;

@@ -18,8 +18,11 @@ constexpr Duration kDelay = 100ms;
 
 enum class Resource { kNetwork, kDisk, kLossyNetwork };
 
+/// The group commits on all voters, so a slow standby must leave them.
 class SlowMemberTest : public testing::TestWithParam<Resource> {
  protected:
+  explicit SlowMemberTest(bool commits_on_all = true) : group_(1, 3, commits_on_all) {}
+
   void SetUp() override {
     group_.run_for(5s);
     ASSERT_EQ(group_.find_serving_node(), &primary_);
@@ -66,7 +69,7 @@ class SlowMemberTest : public testing::TestWithParam<Resource> {
     return change_count;
   }
 
-  SimulatedGroup group_{1, 3};
+  SimulatedGroup group_;
   Node& primary_ = group_.nodes[0];
   Node& standby_ = group_.nodes[1];
   Node& other_standby_ = group_.nodes[2];
@@ -74,6 +77,34 @@ class SlowMemberTest : public testing::TestWithParam<Resource> {
 INSTANTIATE_TEST_SUITE_P(Resources, SlowMemberTest,
                          testing::Values(Resource::kNetwork, Resource::kDisk,
                                          Resource::kLossyNetwork));
+
+class SlowVoterTest : public SlowMemberTest {
+ protected:
+  SlowVoterTest() : SlowMemberTest(/*commits_on_all=*/false) {}
+};
+INSTANTIATE_TEST_SUITE_P(Resources, SlowVoterTest,
+                         testing::Values(Resource::kNetwork, Resource::kDisk,
+                                         Resource::kLossyNetwork));
+
+TEST_P(SlowVoterTest, ASlowStandbyIsNamedAndDelaysNothingAndCoversAFailure) {
+  set_slow(standby_);
+  EXPECT_LT(group_.measure_write_stall(), kDelay);
+  EXPECT_EQ(count_state_changes(30s), 0);
+  EXPECT_THAT(list_slow_standbys(), testing::ElementsAre(standby_.name));
+  EXPECT_LT(group_.measure_write_stall(), kDelay);
+  other_standby_.is_paused = true;
+  EXPECT_LT(group_.measure_write_stall(), 3 * kDelay);
+}
+
+TEST_P(SlowVoterTest, ASlowPrimaryHandsOverOnceAndStaysAVoter) {
+  set_slow(primary_);
+  group_.run_for(2s);
+  ASSERT_THAT(group_.find_serving_node(), testing::AnyOf(&standby_, &other_standby_));
+  group_.run_for(2s);
+  EXPECT_EQ(count_state_changes(60s), 0);
+  EXPECT_TRUE(is_in_sync(primary_));
+  EXPECT_LT(group_.measure_write_stall(), kDelay);
+}
 
 TEST_P(SlowMemberTest, ASlowStandbyLeavesTheInSyncSetUntilItRecovers) {
   set_slow(standby_);
@@ -95,18 +126,24 @@ TEST_P(SlowMemberTest, AStandbyThatIsRepeatedlySlowChangesTheStateOnce) {
   EXPECT_EQ(change_count, 1);
 }
 
-TEST_F(SlowMemberTest, RandomPausesOfAllMembersCauseNoRemovalAndNoHandover) {
-  for (int step = 0; step < 2000; ++step) {
-    for (Node& node : group_.nodes) {
-      node.is_paused = !node.is_paused && group_.draw_below(3) == 0;
-      // The primary has the most runnable threads.
-      node.stall_fraction = &node == &primary_ ? 0.4 : 0.1;
+TEST(PausedMemberTest, RandomPausesOfAllMembersCauseNoRemovalAndNoHandover) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedGroup group(seed, 3);
+    group.run_for(5s);
+    for (int step = 0; step < 2000; ++step) {
+      for (Node& node : group.nodes) {
+        node.is_paused = !node.is_paused && group.draw_below(3) == 0;
+        // The primary has the most runnable threads.
+        node.stall_fraction = &node == group.nodes.data() ? 0.4 : 0.1;
+      }
+      ASSERT_EQ(group.run_until([&] { return group.etcd_state->in_sync.size() < 3; },
+                                20ms + group.draw_below(60) * 1ms),
+                kNever);
     }
-    ASSERT_EQ(group_.run_until([&] { return group_.etcd_state->in_sync.size() < 3; },
-                               20ms + group_.draw_below(60) * 1ms),
-              kNever);
+    EXPECT_EQ(group.etcd_state->epoch, 1);
+    EXPECT_EQ(group.violation, "");
   }
-  EXPECT_EQ(group_.etcd_state->epoch, 1);
 }
 
 TEST_F(SlowMemberTest, StandbysThatAreLateInTurnStayInSync) {

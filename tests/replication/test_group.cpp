@@ -57,7 +57,12 @@ TestGroup::~TestGroup() {
 }
 
 void TestGroup::set_lag_tolerance(std::chrono::milliseconds tolerance) {
-  timing_settings_ = fmt::format("lag_tolerance_milliseconds = {}\n", tolerance.count());
+  timing_settings_ += fmt::format("lag_tolerance_milliseconds = {}\n", tolerance.count());
+  for (size_t index = 0; index < kMemberCount; ++index) write_config(index);
+}
+
+void TestGroup::extend_primary_lease() {
+  timing_settings_ += "primary_lease_milliseconds = 4000\nstandby_timeout_milliseconds = 400\n";
   for (size_t index = 0; index < kMemberCount; ++index) write_config(index);
 }
 
@@ -119,6 +124,13 @@ void TestGroup::kill_member(size_t index) {
   member.process.reset();
 }
 
+void TestGroup::kill_all() {
+  for (Member& member : members_) {
+    if (member.process && member.process->is_running()) member.process->pause();
+  }
+  for (size_t index = 0; index < kMemberCount; ++index) kill_member(index);
+}
+
 std::string TestGroup::start_haproxy() {
   std::string address = haproxy_port_.get_address();
   const std::string path = directory_.get_path("haproxy.cfg");
@@ -153,11 +165,16 @@ size_t TestGroup::wait_for_primary(std::optional<size_t> excluded_index) {
 
 size_t TestGroup::wait_until_in_sync() {
   size_t index = 0;
+  const auto start_time = std::chrono::steady_clock::now();
   const bool is_in_sync = wait_until([&] {
     index = wait_for_primary();
+    const auto max_lag = std::chrono::floor<std::chrono::milliseconds>(
+        std::chrono::steady_clock::now() - start_time);
     const AdminJson members = get_status(index).value("members", AdminJson::array());
-    return std::count_if(members.begin(), members.end(), [](const AdminJson& member) {
-             return member["in_sync"] == true && member["reachable"] == true;
+    return std::count_if(members.begin(), members.end(), [&](const AdminJson& member) {
+             // 0.4.0 reports no lag, and commits on all members.
+             return member["in_sync"] == true && member["reachable"] == true &&
+                    member.value("lag_milliseconds", AdminJson(0)) <= max_lag.count();
            }) == kMemberCount;
   });
   if (!is_in_sync) throw std::runtime_error("not in sync: " + get_status(index).dump());

@@ -48,10 +48,17 @@ class TestGroup {
   void write_config(size_t index, const std::vector<size_t>& member_indexes = {0, 1, 2});
   /// For a test that is not about slow members. Call it before any member starts.
   void set_lag_tolerance(std::chrono::milliseconds tolerance);
+  /// For a test in which no primary falls silent, so that a stall of the host causes no failover.
+  /// Call it before any member starts.
+  void extend_primary_lease();
   void start_member(size_t index);
   /// Starts every stopped member, and calls `wait_until_in_sync`.
   size_t start_all();
   void kill_member(size_t index);
+  /// As at one instant: the death of the primary begins no further epoch.
+  void kill_all();
+  /// For a member whose process the test has ended in another way.
+  void erase_member(size_t index) { members_[index].process.reset(); }
   /// The command line of a member, without the options for the group.
   [[nodiscard]] std::vector<std::string> make_standalone_command(size_t index) const;
 
@@ -60,7 +67,8 @@ class TestGroup {
 
   /// Waits for a serving primary other than `excluded_index`, and returns its index.
   size_t wait_for_primary(std::optional<size_t> excluded_index = {});
-  /// Waits until every member is in sync and reachable, and returns the primary's index.
+  /// Waits until every member is in sync and reachable, and has the writes that were acknowledged
+  /// before this call. Returns the primary's index.
   size_t wait_until_in_sync();
   /// The same, and until every member has the primary's whole log.
   size_t wait_until_logs_are_equal();

@@ -1,1 +1,1 @@
-rangefs_add_test(server rangefs_server rangefs_test_support)
+rangefs_add_test(server rangefs_server rangefs_client_driver rangefs_test_support)

@@ -106,7 +106,7 @@ class TransportFixture : public testing::Test, public RecordHandler {
   std::unique_ptr<Transport> transport_;
   std::atomic<size_t> record_count_ = 0;
   std::atomic<size_t> tick_count_ = 0;
-  std::binary_semaphore unblocked_{0};
+  std::counting_semaphore<> unblocked_{0};
 
  private:
   std::mutex mutex_;

@@ -115,6 +115,26 @@ TEST_F(WorkSharingTest, OverdueWritesPrecedeFurtherInput) {
   }
 }
 
+TEST_F(WorkSharingTest, WritesAReplyBeforeItReadsTheNextReadyConnection) {
+  options_.thread_count = 1;
+  start_transport();
+  connect_subscribers(2);
+  Stream blocker = connect_client();
+  ASSERT_TRUE(blocker.write_all(make_record("block"), get_deadline()));
+  const absl::Cleanup unblock = [this] { unblocked_.release(3); };
+  ASSERT_TRUE(wait_until([&] { return record_count_ == 3; }));
+  for (Stream& client : subscribers_) {
+    ASSERT_TRUE(client.write_all(make_record("block"), get_deadline()));
+  }
+
+  unblocked_.release(2);  // The request that is read last stays blocked.
+  EXPECT_TRUE(wait_until([&] {
+    std::array<char, 1> byte{};
+    return std::ranges::any_of(subscribers_,
+                               [&](Stream& client) { return client.read_some(byte) == 1U; });
+  }));
+}
+
 TEST_F(WorkSharingTest, AnswersAHalfClosedConnectionWhoseWriteTokenIsQueued) {
   options_.thread_count = 1;
   start_transport();
@@ -125,12 +145,18 @@ TEST_F(WorkSharingTest, AnswersAHalfClosedConnectionWhoseWriteTokenIsQueued) {
   absl::Cleanup unblock = [this] { unblocked_.release(); };
   ASSERT_TRUE(wait_until([&] { return record_count_ == 2; }));
 
-  // The loop takes both events at once, and reads the end of the stream before it takes the job.
+  // The loop takes a backlog of events at once, and reads the end of the stream before it takes the
+  // job.
   Stream publisher = connect_client();
   ASSERT_TRUE(publisher.write_all(make_record("publish"), get_deadline()));
-  ASSERT_TRUE(wait_until([&] { return get_statistics().connections == 3; }));
-  Stream last_client = connect_client();  // Once it is counted, `publisher` is being watched.
-  ASSERT_TRUE(wait_until([&] { return get_statistics().connections == 4; }));
+  std::vector<Stream> backlog;
+  while (backlog.size() < 20) {
+    ASSERT_TRUE(
+        backlog.emplace_back(connect_client()).write_all(make_record("request"), get_deadline()));
+  }
+  ASSERT_TRUE(wait_until([&] { return get_statistics().connections == 23; }));
+  Stream last_client = connect_client();  // Once it is counted, the others are being watched.
+  ASSERT_TRUE(wait_until([&] { return get_statistics().connections == 24; }));
   ASSERT_EQ(shutdown(client.get_descriptor(), SHUT_WR), 0);
 
   std::move(unblock).Invoke();

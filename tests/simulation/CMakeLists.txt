@@ -1,4 +1,5 @@
 add_subdirectory(model)
+add_subdirectory(scenarios)
 rangefs_add_test(simulation rangefs_simulation_model)
 
 add_executable(rangefs-simulator runner/main.cpp)

@@ -98,6 +98,17 @@ class MutationChecker:
         return True, report[0]
 
 
+def list_scenario_mutations(mutations: dict[str, Any]) -> dict[str, Any]:
+    """Returns, by scenario, the mutation that must make it fail."""
+    path = pathlib.Path(__file__).with_name("scenarios") / "safeguards.toml"
+    return {
+        f"{name}/{safeguard}": mutations[safeguard]
+        | {"program": "scenario_test", "test": f"{suite}.{name}"}
+        for suite, safeguards in tomllib.loads(path.read_text()).items()
+        for name, safeguard in safeguards.items()
+    }
+
+
 def check_patterns(mutations: dict[str, Any]) -> int:
     error_count = 0
     for name, mutation in mutations.items():
@@ -113,6 +124,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="default: all but those marked `undetected`")
     parser.add_argument("--sample", action="store_true", help="only those marked with `sample`")
+    parser.add_argument("--scenarios", action="store_true", help="those of safeguards.toml")
     parser.add_argument("--patterns-only", action="store_true", help="only match each `old`")
     parser.add_argument("--seeds", type=int, default=50_000, help="limit for each mutation")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
@@ -121,6 +133,7 @@ def main() -> int:
     mutations = tomllib.loads(pathlib.Path(__file__).with_name("mutations.toml").read_text())
     if unknown_names := set(arguments.names) - set(mutations):
         parser.error(f"unknown mutations: {', '.join(sorted(unknown_names))}")
+    scenario_mutations = list_scenario_mutations(mutations)
     if arguments.patterns_only:
         return check_patterns(mutations)
     selected_names = arguments.names or [
@@ -129,6 +142,8 @@ def main() -> int:
         if (mutation.get("sample") if arguments.sample else not mutation.get("undetected"))
     ]
     mutations = {name: mutations[name] for name in selected_names}
+    if arguments.scenarios:
+        mutations = scenario_mutations
 
     programs = {get_program(mutation) for mutation in mutations.values()}
     checker = MutationChecker(arguments.build_directory.resolve(), arguments.seeds, programs)

@@ -34,8 +34,8 @@ TEST(SimulationTest, OneServerKeepsEveryPromise) {
        "local_grants", "server_grants", "recalls_before_grant", "range_grants", "range_recalls",
        "late_range_holders", "local_grants_on_shared_files", "local_grants_to_readers",
        "local_grants_to_scans", "handoffs_keeping_ranges", "range_upgrades",
-       "opens_beside_delegations", "read_delegations", "piggybacked_grants", "batched_upgrades",
-       "batched_closes",
+       "opens_beside_delegations", "witnessed_entries", "witnessed_entries_restored",
+       "read_delegations", "piggybacked_grants", "batched_upgrades", "batched_closes",
        // Data and names.
        "checked_reads", "cached_reads", "cached_reads_of_shared_files", "guarded_writes",
        "unlocked_writes", "appends", "combined_calls", "permission_changes", "refused_opens",
@@ -44,14 +44,15 @@ TEST(SimulationTest, OneServerKeepsEveryPromise) {
        "replays", "revocations", "superseded_holders", "writes_after_revocation",
        "writes_with_old_seqid", "locks_reclaimed", "power_losses", "checkpoints",
        "waits_for_silent_holders", "death_proofs", "death_proofs_in_two_volumes", "shutdowns",
-       "shutdown_timeouts", "losses_by_refused_resends"});
+       "shutdown_timeouts", "bounds_widenings", "locks_beside_absent_clients",
+       "reclaims_in_one_compound", "losses_by_refused_resends"});
 }
 
 TEST(SimulationTest, ReplicaGroupKeepsEveryPromise) {
   check_schedules(true, kSeedCount / 4,
                   {"local_grants", "server_grants", "range_recalls", "cached_reads_of_shared_files",
                    "locks_reclaimed", "power_losses", "snapshots", "switchovers", "empty_disks",
-                   "rollbacks_of_both_standbys", "checked_reads"});
+                   "rollbacks_of_both_standbys", "witnessed_entries_restored", "checked_reads"});
 }
 
 TEST(SimulationTest, SeedDeterminesTheSchedule) {

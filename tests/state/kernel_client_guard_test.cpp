@@ -395,24 +395,34 @@ TEST_F(ResendTest, NewLocksWaitBrieflyForAWriteThatHadNoSlot) {
   EXPECT_EQ(wait_for_status(*clerk_, lock), Status::kOk);
 }
 
-TEST_F(ResendTest, UnseenWriteFailsAfterATruncatingOpen) {
+/// The kernel client has yet to answer a probe, so it can still have a write to send.
+class UndrainedResendTest : public ResendTest {
+ protected:
+  UndrainedResendTest() { kernel_->answers_probes = false; }
+};
+
+TEST_F(UndrainedResendTest, UnseenWriteFailsAfterATruncatingOpen) {
   recover_state();
   advance_time(3s);
   ASSERT_EQ(clerk_->get_reply(clerk_->send_truncating_open("ledger")).status, Status::kOk);
   EXPECT_EQ(write_ledger(), Status::kIo);
 }
 
-TEST_F(ResendTest, LockThatWasQueuedAheadOfAnUnseenWriteDoesNotAdmitIt) {
+TEST_F(UndrainedResendTest, LockThatWasQueuedAheadOfAnUnseenWriteDoesNotAdmitIt) {
   recover_state();
   advance_time(1s);
   overwrite_ledger();
-  EXPECT_EQ(kernel_->lock_record(guard_, 0), Status::kGrace);
+  const OpenFile guard = kernel_->open_file("new guard");
+  EXPECT_EQ(kernel_->lock_record(guard, 0), Status::kGrace);
   EXPECT_EQ(write_ledger(), Status::kIo);
-  EXPECT_EQ(kernel_->lock_record(guard_, 0), Status::kOk);
+  EXPECT_EQ(kernel_->lock_record(guard, 0), Status::kOk);
+  EXPECT_EQ(write_ledger(), Status::kIo);
+  kernel_->answers_probes = true;
+  advance_time(500ms);
   EXPECT_EQ(write_ledger("guarded"), Status::kOk);
 }
 
-TEST_F(ResendTest, WindowClosesOnceTheQueueHasBeenEmpty) {
+TEST_F(UndrainedResendTest, WindowClosesOnceTheQueueHasBeenEmpty) {
   recover_state();
   advance_time(3s);
   overwrite_ledger();
@@ -477,17 +487,259 @@ TEST_P(ArrivalOrderTest, GapExpiresOnAHostThatIsNeverIdle) {
   EXPECT_EQ(unlock_guard(counter, 1), Status::kOk);
 }
 
-TEST_F(ResendTest, RetryOfTheFirstLockWaitsForTheWritesThatItOvertook) {
+TEST_F(UndrainedResendTest, RetryOfTheFirstLockWaitsForTheWritesThatItOvertook) {
   recover_state();
   advance_time(1s);
   overwrite_ledger();
+  const OpenFile guard = kernel_->open_file("new guard");
   kernel_->highest_slot_id = 15;
   for (int attempt_count = 0; attempt_count < 3; ++attempt_count) {
-    EXPECT_EQ(kernel_->lock_record(guard_, 0), Status::kGrace);
+    EXPECT_EQ(kernel_->lock_record(guard, 0), Status::kGrace);
   }
   EXPECT_EQ(write_ledger(), Status::kIo);
   kernel_->highest_slot_id = 1;
-  EXPECT_EQ(kernel_->lock_record(guard_, 0), Status::kOk);
+  EXPECT_EQ(kernel_->lock_record(guard, 0), Status::kOk);
+}
+
+/// The lock's program was killed during a restart, and the test answers the probes.
+class QueueDrainTest : public UndrainedResendTest {
+ protected:
+  QueueDrainTest() {
+    recover_state();
+    lock_xid_ = clerk_->send_lock(clerk_->open_file("guard"), 0);
+  }
+
+  /// Answers each probe for `duration` with a SEQUENCE that reports `highest_slot_id`.
+  void answer_probes(uint32_t highest_slot_id, Duration duration = 400ms) {
+    kernel_->highest_slot_id = highest_slot_id;
+    kernel_->answers_probes = true;
+    advance_time(duration);
+    kernel_->answers_probes = false;
+  }
+  Status write_on_slot(uint32_t slot_id) {
+    return kernel_
+        ->get_reply(kernel_->send_without_sequence(
+            SequenceArgs{kernel_->session_id, ++sequence_ids_[slot_id], slot_id, slot_id},
+            PutFhArgs{ledger_.filehandle},
+            WriteArgs{ledger_.stateid, 0, Stability::kFileSync, "old"}))
+        .status;
+  }
+  bool has_lock_passed_on() { return clerk_->has_reply(lock_xid_); }
+
+  uint32_t lock_xid_ = 0;
+  std::map<uint32_t, uint32_t> sequence_ids_;
+};
+
+TEST_F(QueueDrainTest, WaitsWhileRequestsMayWaitForASlot) {
+  answer_probes(15, 100ms);
+  for (uint32_t slot_id = 1; slot_id <= 15; ++slot_id) {
+    ASSERT_EQ(kernel_
+                  ->get_reply(kernel_->send_without_sequence(
+                      SequenceArgs{kernel_->session_id, 1, slot_id, 15}))
+                  .status,
+              Status::kOk);
+  }
+  answer_probes(15);
+  EXPECT_FALSE(has_lock_passed_on());
+  answer_probes(0);
+  EXPECT_TRUE(has_lock_passed_on());
+}
+
+TEST_F(QueueDrainTest, WaitsForTheRequestOfABusySlotAndForItsReply) {
+  answer_probes(1);
+  EXPECT_FALSE(has_lock_passed_on());
+  ASSERT_EQ(write_on_slot(1), Status::kOk);
+  answer_probes(1, 200ms);
+  EXPECT_FALSE(has_lock_passed_on());
+  ASSERT_EQ(write_on_slot(1), Status::kOk);  // Begun after the drain.
+  answer_probes(1, 200ms);
+  EXPECT_TRUE(has_lock_passed_on());
+}
+
+TEST_F(QueueDrainTest, SequencesOfARecoveryShowNothing) {
+  for (int request_count = 0; request_count < 8; ++request_count) {
+    advance_time(50ms);
+    for (const ReceivedCallback& probe : kernel_->take_callbacks()) {
+      kernel_->refuse_callback(probe, Status::kDelay);
+    }
+    ASSERT_EQ(kernel_->call_server().status, Status::kOk);
+  }
+  EXPECT_FALSE(has_lock_passed_on());
+  answer_probes(0);
+  EXPECT_TRUE(has_lock_passed_on());
+}
+
+TEST_F(QueueDrainTest, SequenceThatMayPredateTheProbeShowsNothing) {
+  advance_time(20ms);
+  kernel_->answer_probes();
+  advance_time(500ms);
+  EXPECT_FALSE(has_lock_passed_on());
+}
+
+TEST_F(QueueDrainTest, StartsAgainWhenLinuxBindsAConnection) {
+  answer_probes(1, 100ms);
+  const uint32_t xid = kernel_->send_without_sequence(BindConnToSessionArgs{
+      .session_id = kernel_->session_id, .direction = ChannelDirection::kBoth});
+  ASSERT_EQ(kernel_->get_reply(xid).status, Status::kOk);
+  kernel_->highest_slot_id = 0;
+  for (int request_count = 0; request_count < 3; ++request_count) kernel_->call_server();
+  advance_time(500ms);
+  EXPECT_FALSE(has_lock_passed_on());
+}
+
+TEST_F(QueueDrainTest, ClosesTheResendWindow) {
+  overwrite_ledger();
+  answer_probes(0);
+  EXPECT_EQ(write_ledger(), Status::kOk);
+}
+
+TEST_F(QueueDrainTest, ChangesOfASilentHostFailUntilItIsDrainedEvenAfterARestart) {
+  while (lock_guard() != Status::kOk) continue;
+  restart_server();
+  kernel_->establish_session();
+  kernel_->complete_reclaims();
+  EXPECT_EQ(create_directory(*kernel_, "directory"), Status::kIo);
+  answer_probes(0);
+  EXPECT_EQ(create_directory(*kernel_, "directory"), Status::kOk);
+}
+
+TEST_F(QueueDrainTest, OverdueHostCreatesAFileOnlyInTheRetryOfALiveProgram) {
+  while (lock_guard() != Status::kOk) continue;
+  EXPECT_EQ(kernel_->get_reply(kernel_->send_truncating_open("ledger")).status, Status::kIo);
+  EXPECT_EQ(kernel_->get_reply(kernel_->send_open("new")).status, Status::kDelay);
+  advance_time(100ms);
+  EXPECT_EQ(kernel_->get_reply(kernel_->send_open("new")).status, Status::kOk);
+}
+
+TEST_F(UndrainedResendTest, ChangesOfASilentHostSucceedIfNoLockHasWaited) {
+  recover_state();
+  advance_time(kLease - 1s);
+  EXPECT_EQ(write_ledger(), Status::kOk);
+}
+
+/// The server is one group of a cluster, and the test is the others.
+class PeerDrainTest : public KernelClientGuardTest {
+ protected:
+  PeerDrainTest() { server->set_has_peer_groups(true); }
+
+  void restart_group() {
+    restart_server();
+    server->set_has_peer_groups(true);
+  }
+  void confirm_request() { server->confirm_peer_drain(server->list_peer_drains().at(0)); }
+  /// Serves another group's request, and returns whether that ends within `duration`.
+  bool drain_host(Duration duration) {
+    const uint64_t serial = server->request_drain(fence_id_);
+    for (const TimePoint end = now + duration; now < end; advance_time(10ms)) {
+      store->run_pending_tasks();
+      if (server->settle_drain(fence_id_, serial)) return true;
+    }
+    return false;
+  }
+
+  const uint64_t fence_id_ = store->list_rows<KernelHostRow>().at(0).key.id;
+};
+
+TEST_F(PeerDrainTest, UnlockWaitsForTheOtherGroups) {
+  EXPECT_EQ(wait_for_status(*kernel_, send_unlock()), Status::kDelay);
+  EXPECT_EQ(server->list_peer_drains().at(0).fence_id, fence_id_);
+  confirm_request();
+  EXPECT_EQ(kernel_->get_reply(send_unlock()).status, Status::kOk);
+  EXPECT_TRUE(server->list_peer_drains().empty());
+}
+
+TEST_F(PeerDrainTest, NewHostGetsNoFilehandleBeforeItIsRegistered) {
+  server->set_peer_work_handler([] {}, /*registers_hosts=*/true);
+  const std::vector<uint64_t> earlier_ids = server->list_hosts();
+  TestClient& laptop = add_client("Linux NFSv4.1 laptop");
+  const uint32_t open = laptop.send_open("guard");
+  server->confirm_hosts(earlier_ids);
+  advance_time(100ms);
+  EXPECT_FALSE(laptop.has_reply(open));
+  EXPECT_EQ(kernel_->call_server(PutRootFhArgs{}).status, Status::kOk);
+  server->confirm_hosts(server->list_hosts());
+  EXPECT_EQ(wait_for_status(laptop, open), Status::kOk);
+}
+
+TEST_F(PeerDrainTest, ReclaimDoesNotWaitForARegistration) {
+  restart_group();
+  server->set_peer_work_handler([] {}, /*registers_hosts=*/true);
+  reclaim_opens();
+  EXPECT_FALSE(server->has_unregistered_hosts());
+}
+
+TEST_F(PeerDrainTest, DowngradeWaitsForTheOtherGroups) {
+  const uint32_t downgrade = kernel_->send_lock(guard_, 0, LockType::kRead);
+  advance_time(500ms);
+  EXPECT_FALSE(kernel_->has_reply(downgrade));
+  confirm_request();
+  EXPECT_EQ(wait_for_status(*kernel_, downgrade), Status::kOk);
+}
+
+TEST_F(PeerDrainTest, EarlierRequestDoesNotServeALaterUnlock) {
+  const uint32_t downgrade = kernel_->send_lock(guard_, 0, LockType::kRead);
+  const DrainRequest request = server->list_peer_drains().at(0);
+  const uint32_t unlock = send_unlock();
+  server->confirm_peer_drain(request);
+  EXPECT_EQ(wait_for_status(*kernel_, downgrade), Status::kOk);
+  EXPECT_EQ(wait_for_status(*kernel_, unlock), Status::kDelay);
+}
+
+TEST_F(PeerDrainTest, OtherClientsUnlockWithoutARequest) {
+  TestClient& clerk = add_client("clerk");
+  clerk.unlock_record(clerk.open_file("guard"), 1);
+  EXPECT_TRUE(server->list_peer_drains().empty());
+}
+
+TEST_F(PeerDrainTest, UnreclaimedLockWaitsForTheOtherGroups) {
+  restart_group();
+  reclaim_opens();
+  kernel_->complete_reclaims();
+  TestClient& clerk = add_client("clerk");
+  const OpenFile guard = clerk.open_file("guard");
+  EXPECT_EQ(wait_for_status(clerk, clerk.send_lock(guard, 0)), Status::kGrace);
+  confirm_request();
+  EXPECT_EQ(wait_for_status(clerk, clerk.send_lock(guard, 0)), Status::kOk);
+}
+
+TEST_F(PeerDrainTest, HostWithoutASessionIsDrained) {
+  EXPECT_TRUE(server->settle_drain(fence_id_ + 1, server->request_drain(fence_id_ + 1)));
+}
+
+TEST_F(PeerDrainTest, HostThatHasYetToReturnAfterARestartIsAwaitedForALease) {
+  restart_group();
+  EXPECT_FALSE(drain_host(kLease - 1s));
+  EXPECT_TRUE(drain_host(2s));
+}
+
+TEST_F(PeerDrainTest, RebootReplacesTheRowOfAHost) {
+  advance_time(kLease + 1s);
+  server->set_has_peer_groups(false);
+  ++kernel_->verifier[0];
+  kernel_->establish_session();
+  EXPECT_EQ(store->list_rows<KernelHostRow>().size(), 1);
+  EXPECT_TRUE(drain_host(10ms));
+}
+
+TEST_F(PeerDrainTest, RestartKeepsTheDelayedRenameOfAHostWithoutOpenFiles) {
+  TestClient& renamer = add_client("Linux NFSv4.2 renamer");
+  restart_group();
+  renamer.establish_session();
+  renamer.complete_reclaims();
+  ASSERT_EQ(wait_for_status(renamer, send_rename(renamer)), Status::kGrace);
+  restart_group();
+  reclaim_opens();
+  kernel_->complete_reclaims();
+  renamer.establish_session();
+  renamer.complete_reclaims();
+  const auto hosts = store->list_rows<KernelHostRow>();
+  const uint64_t fence_id = hosts.at(hosts.at(0).key.id == fence_id_ ? 1 : 0).key.id;
+  const uint64_t serial = server->request_drain(fence_id);
+  advance_time(2s);
+  EXPECT_FALSE(server->settle_drain(fence_id, serial));
+  ASSERT_EQ(renamer.get_reply(send_rename(renamer)).status, Status::kOk);
+  advance_time(1s);
+  EXPECT_TRUE(server->settle_drain(fence_id, serial));
 }
 
 class KernelFenceTest : public KernelClientGuardTest {

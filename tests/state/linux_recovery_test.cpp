@@ -57,26 +57,31 @@ TEST_F(LinuxRecoveryTest, WriteOfALockThatWasNotReclaimedHarmsNoOtherClient) {
   ASSERT_EQ(kernel.lock_record(file, 0), Status::kOk);
   restart_server();
   file = reclaim_open(kernel, file);
+  kernel.answers_probes = false;
   kernel.complete_reclaims();
   advance_time(500ms);
 
   TestClient& clerk = add_client("clerk");
   const OpenFile other = clerk.open_file("ledger");
-  ASSERT_EQ(clerk.lock_record(other, 0), Status::kOk);
-  EXPECT_EQ(write_record(kernel, file, 0), Status::kIo);
+  const uint32_t lock = clerk.send_lock(other, 0);
   ASSERT_EQ(write_record(clerk, other, 0), Status::kOk);
-  clerk.unlock_record(other, 0);
   ASSERT_EQ(write_record(clerk, other, 2), Status::kOk);
   EXPECT_EQ(write_record(kernel, file, 0), Status::kIo);
   EXPECT_EQ(write_record(kernel, file, 1), Status::kOk);
   EXPECT_EQ(write_record(kernel, file, 2), Status::kIo);
 
-  // The new lock may guard record 2, but record 0 has a lock of its own.
+  // Only a drain tells a write under the new lock from one of the killed program.
   const OpenFile guard = kernel.open_file("guard");
   ASSERT_EQ(kernel.lock_record(guard, 0), Status::kGrace);
   ASSERT_EQ(kernel.lock_record(guard, 0), Status::kOk);
-  EXPECT_EQ(write_record(kernel, file, 2), Status::kOk);
+  EXPECT_EQ(write_record(kernel, file, 2), Status::kIo);
   EXPECT_EQ(write_record(kernel, file, 0), Status::kIo);
+  EXPECT_FALSE(clerk.has_reply(lock));
+  kernel.answers_probes = true;
+  advance_time(200ms);
+  EXPECT_EQ(clerk.get_reply(lock).status, Status::kOk);
+  EXPECT_EQ(write_record(kernel, file, 2), Status::kOk);
+  clerk.unlock_record(other, 0);
   ASSERT_EQ(kernel.lock_record(file, 0), Status::kOk);
   EXPECT_EQ(write_record(kernel, file, 0), Status::kOk);
 }

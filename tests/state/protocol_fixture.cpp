@@ -11,6 +11,7 @@ namespace {
 void skip_result(XdrReader& reader, Op op, Reply& reply) {
   if (op == Op::kSequence) reply.status_flags = reader.read_value<SequenceResult>().status_flags;
   if (op == Op::kOpen) reader.read_value<OpenResult>();
+  if (op == Op::kResumeSession) reader.read_value<ResumeSessionResult>();
   if (op == Op::kLock || op == Op::kLockU || op == Op::kClose) reader.read_value<Stateid>();
 }
 
@@ -59,6 +60,9 @@ struct TestClient::RecordingConnection : Connection {
     reader.read_value<CallbackHeader>();
     EXPECT_EQ(reader.read_value<CallbackOp>(), CallbackOp::kSequence);
     EXPECT_TRUE(reader(callback.sequence, callback.op));
+    if (callback.op != CallbackOp::kWitness) return;
+    callback.entry = reader.read_value<CallbackWitnessArgs>().entry;
+    if (!reader.get_remaining().empty()) callback.op = reader.read_value<CallbackOp>();
   }
   void close_connection() override {}
 
@@ -75,7 +79,10 @@ struct TestClient::RecordingConnection : Connection {
 };
 
 TestClient::TestClient(ProtocolTest& test, std::string owner, uint32_t uid)
-    : uid(uid), test_(test), owner_(std::move(owner)) {
+    : uid(uid),
+      answers_probes(owner.starts_with("Linux NFS")),
+      test_(test),
+      owner_(std::move(owner)) {
   replace_connection();
 }
 
@@ -85,6 +92,7 @@ void TestClient::replace_connection() {
   connection_->peer_identity = peer_identity;
   connection_->peer_address = peer_address;
   connection_->access = access;
+  connection_->peer_process_id = peer_process_id;
   for (SlotUse& slot : slots_) slot.xid = 0;
 }
 
@@ -120,7 +128,8 @@ void TestClient::complete_reclaims() {
 }
 
 void TestClient::begin_call() {
-  builder_.begin_call(++last_xid_, {AuthFlavor::kSys, encode_xdr(AuthSys{.uid = uid, .gid = uid})});
+  builder_.begin_call(++last_xid_, {AuthFlavor::kSys, encode_xdr(AuthSys{.uid = uid, .gid = uid})},
+                      minor_version);
 }
 
 uint32_t TestClient::finish_call() {
@@ -234,8 +243,22 @@ std::vector<ReceivedCallback> TestClient::take_callbacks() {
   return std::exchange(connection_->callbacks, {});
 }
 
+void TestClient::answer_probes() {
+  for (const ReceivedCallback& callback : take_callbacks()) {
+    if (callback.op == CallbackOp::kRecallSlot) {
+      answer_callback(callback, Status::kOk);
+      send_request();
+    } else {
+      const std::scoped_lock lock{connection_->mutex};
+      connection_->callbacks.push_back(callback);
+    }
+  }
+}
+
 ProtocolTest::ProtocolTest() {
   options.fill_random = [this](std::span<uint8_t> bytes) {
+    static std::mutex mutex;
+    const std::scoped_lock lock{mutex};
     for (uint8_t& byte : bytes) byte = random_();
   };
   restart_server();
@@ -266,6 +289,9 @@ void ProtocolTest::advance_time(Duration duration, std::initializer_list<TestCli
   for (int tick_index = 0; now < end; ++tick_index) {
     now += NfsServer::kTickInterval;
     server->advance_time(now);
+    for (TestClient& client : clients_) {
+      if (client.answers_probes) client.answer_probes();
+    }
     if (tick_index % 100 != 0) continue;
     for (TestClient* client : renewing) EXPECT_EQ(client->call_server().status, Status::kOk);
   }

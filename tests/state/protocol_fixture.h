@@ -11,6 +11,7 @@
 #include "state/nfs_server.h"
 #include "storage/support/memory_disk.h"
 #include "wire/compound_builder.h"
+#include "wire/witness_types.h"
 
 namespace rangefs::nfs {
 
@@ -36,6 +37,7 @@ struct ReceivedCallback {
   uint32_t xid = 0;
   CallbackSequenceArgs sequence;
   CallbackOp op = CallbackOp::kIllegal;
+  std::optional<WitnessedEntry> entry;  ///< Of a CB_WITNESS, which is or precedes `op`.
 };
 
 struct OpenFile {
@@ -98,9 +100,12 @@ class TestClient {
   void answer_callback(const ReceivedCallback& callback, Status status, const Results&... results) {
     XdrWriter writer;
     begin_record(writer, callback.xid, MessageType::kReply);
-    writer(ReplyHeader{}, CompoundReplyHeader{.status = status, .result_count = 2},
-           CallbackResultHeader{CallbackOp::kSequence}, CallbackSequenceResult{},
-           CallbackResultHeader{callback.op, status}, results...);
+    const bool has_leading_entry = callback.entry && callback.op != CallbackOp::kWitness;
+    writer(ReplyHeader{},
+           CompoundReplyHeader{.status = status, .result_count = has_leading_entry ? 3U : 2U},
+           CallbackResultHeader{CallbackOp::kSequence}, CallbackSequenceResult{});
+    if (has_leading_entry) writer(CallbackResultHeader{CallbackOp::kWitness}, true);
+    writer(CallbackResultHeader{callback.op, status}, results...);
     deliver_record(finish_record(writer));
   }
   /// Fails the callback's CB_SEQUENCE.
@@ -113,16 +118,21 @@ class TestClient {
   }
   /// The callbacks received since the last call.
   std::vector<ReceivedCallback> take_callbacks();
+  /// Answers each CB_RECALL_SLOT and then sends a SEQUENCE, as Linux does.
+  void answer_probes();
 
   ClientId client_id = 0;
   uint32_t highest_slot_id = 0;  ///< What `send_request` reports.
+  uint32_t minor_version = 1;
   SessionId session_id{};
   Verifier verifier{};
   uint32_t uid;
   std::string peer_address;
   std::string peer_identity;
-  ClientAccess access;      ///< Of its next connection.
-  bool is_library = false;  ///< Declares in EXCHANGE_ID that it writes through.
+  ClientAccess access;           ///< Of its next connection.
+  uint32_t peer_process_id = 0;  ///< Likewise.
+  bool is_library = false;       ///< Declares in EXCHANGE_ID that it writes through.
+  bool answers_probes = false;   ///< At each tick. The default for a Linux client's owner.
 
  private:
   struct RecordingConnection;

@@ -24,11 +24,11 @@ class RangeDelegationTest : public ProtocolTest {
   static ByteRange get_record(uint64_t index) {
     return {index * kRecordSize, (index + 1) * kRecordSize - 1};
   }
-  RangeGetResult request_ranges(bool wants_file = false) {
+  RangeGetResult request_ranges(bool requests_file_delegation = false) {
     const RangeGetArgs args{.open_stateid = held_.stateid,
                             .sequence = ++sequence_,
                             .is_exclusive = true,
-                            .wants_file = wants_file,
+                            .requests_file_delegation = requests_file_delegation,
                             .max_foreign_access_count = UINT32_MAX};
     return desktop_.call_server(PutFhArgs{held_.filehandle}, args)
         .get_result<RangeGetResult>(Op::kRangeGet);
@@ -249,10 +249,10 @@ TEST_F(RangeDelegationTest, UpgradesOfManyFilesAreSpreadOverTime) {
     TestClient& client = add_client(std::to_string(index));
     client.call_server(ExtensionsArgs{kExtensionsVersion1});
     const OpenFile file = client.open_file(std::to_string(index), kShareBoth | kWantNoDelegation);
-    client.call_server(
-        PutFhArgs{file.filehandle},
-        RangeGetArgs{
-            .open_stateid = file.stateid, .sequence = 1, .is_exclusive = true, .wants_file = true});
+    client.call_server(PutFhArgs{file.filehandle}, RangeGetArgs{.open_stateid = file.stateid,
+                                                                .sequence = 1,
+                                                                .is_exclusive = true,
+                                                                .requests_file_delegation = true});
   }
   const auto get_callback_count = [&] { return server->get_statistics().callbacks_sent; };
   for (int tick = 0; tick < 200 && get_callback_count() == 0; ++tick) advance_time(10ms);

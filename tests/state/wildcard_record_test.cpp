@@ -185,7 +185,7 @@ TEST_F(WildcardRecordTest, FileThatItsVisitorsHaveLeftDoesNotWaitForTheClerk) {
   EXPECT_TRUE(store->list_rows<UndelegatedFileRow>().empty());
 }
 
-TEST_F(WildcardRecordTest, EveryHandoffWaitsForItsOwnEntry) {
+TEST_F(WildcardRecordTest, AHandoffWithoutAWitnessWaitsForItsOwnEntry) {
   clerk_.open_file("untouched");
   is_disk_stalled = true;
   EXPECT_FALSE(clerk_.has_reply(clerk_.send_open("ledger")));

@@ -41,6 +41,30 @@ TEST(ThrottlingTest, AdmitsWritesAsWritebackProgresses) {
   EXPECT_EQ(store->get_statistics().checkpoint_count, 0);
 }
 
+TEST(ThrottlingTest, WritebackContinuesWhileACheckpointIsCommitted) {
+  const auto disk = std::make_shared<MemoryDisk>();
+  std::atomic<bool> may_commit = true;
+  std::atomic<bool> is_committing = false;
+  std::atomic<bool> has_written_back = false;
+  disk->checkpoint_hook = [&] {
+    if (may_commit) return;
+    is_committing = true;
+    may_commit.wait(false);
+  };
+  disk->write_back_hook = [&](Disk::ProgressCallback) { has_written_back = is_committing.load(); };
+  const auto store = unwrap(LogStore::open(disk, {.log_bytes = 32 << 20}));
+  const FileId file_id = create_file(*store, "ledger");
+  may_commit = false;
+  const std::jthread checkpoint_thread{[&] { EXPECT_TRUE(store->write_checkpoint()); }};
+  EXPECT_TRUE(wait_until([&] { return is_committing.load(); }));
+  for (int count = 0; count < 2; ++count) {
+    write_blocking(*store, file_id, 0, std::string(1 << 20, 'r'));
+  }
+  EXPECT_TRUE(wait_until([&] { return has_written_back.load(); }));
+  may_commit = true;
+  may_commit.notify_all();
+}
+
 TEST(GroupCommitTest, MutationsThatNobodyAwaitsShareASyncAndStillBecomeDurable) {
   constexpr uint64_t kMutationCount = 200;
   const auto store = unwrap(LogStore::open(std::make_shared<MemoryDisk>(), {.log_bytes = 8 << 20}));

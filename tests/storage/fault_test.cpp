@@ -14,6 +14,14 @@ class FaultTest : public SteppedStoreTest {
   /// The log offset of the next frame. Valid until the first checkpoint.
   uint64_t get_log_end() { return store_->get_statistics().log_used_bytes; }
 
+  /// The offsets of the frame at `frame_offset` and of its copy.
+  std::vector<uint64_t> find_frame_offsets(uint64_t frame_offset) {
+    std::string log(options_.log_bytes, '\0');
+    unwrap(disk_->read_log(0, log));
+    const std::string first_block = log.substr(frame_offset, kBlockSize);
+    return {frame_offset, log.find(first_block, frame_offset + kBlockSize)};
+  }
+
   /// Appends blocks of `fill` until a write is refused, and returns the reason.
   StoreError write_until_refused(char fill, const std::function<void()>& run_tasks) {
     while (true) {
@@ -89,7 +97,36 @@ TEST_F(FaultTest, DiscardsATornLastFrame) {
   const uint64_t frame_offset = get_log_end();
   ASSERT_TRUE(store_->write_file(file_id_, 0, std::string(20'000, 'x')));
   store_->run_task(StoreTask::kWriteLog);
-  disk_->corrupt_log(frame_offset + 10'000);
+  for (const uint64_t offset : find_frame_offsets(frame_offset))
+    disk_->corrupt_log(offset + 10'000);
+  restart_after_power_loss();
+  EXPECT_EQ(read_all(*store_, file_id_), "acknowledged");
+}
+
+TEST_F(FaultTest, SurvivesDamageToEitherCopyOfTheLastFrame) {
+  for (const size_t index : {0, 1}) {
+    for (const uint64_t damaged_offset : {0, 10'000}) {
+      const std::string record = fmt::format("{:20000}", damaged_offset + index);
+      const uint64_t frame_offset = get_log_end();
+      ASSERT_TRUE(store_->write_file(file_id_, 0, record));
+      commit_log();
+      disk_->corrupt_log(find_frame_offsets(frame_offset).at(index) + damaged_offset);
+      // The second start finds a successor, so the first must have restored the frame.
+      restart_after_power_loss();
+      restart_after_power_loss();
+      EXPECT_EQ(read_all(*store_, file_id_), record);
+    }
+  }
+}
+
+TEST_F(FaultTest, ACopySurvivesTheTornWriteOfTheNextFrame) {
+  const uint64_t frame_offset = get_log_end();
+  ASSERT_TRUE(store_->write_file(file_id_, 0, "acknowledged"));
+  commit_log();
+  const uint64_t next_offset = get_log_end();
+  // The largest frame, of which everything but the header has reached the disk.
+  unwrap(disk_->write_log(next_offset, std::string(options_.log_bytes / 8, 'x')));
+  disk_->corrupt_log(frame_offset + 100);
   restart_after_power_loss();
   EXPECT_EQ(read_all(*store_, file_id_), "acknowledged");
 }
@@ -200,6 +237,49 @@ TEST_F(FaultTest, OverwritesOnANearlyFullDiskWaitForTheCheckpoint) {
     commit_log();
     store_->run_task(StoreTask::kApply);
   }
+}
+
+TEST_F(FaultTest, AJobThatFillsTheDiskLeavesSpaceForOverwrites) {
+  const std::string block(kBlockSize, 'a');
+  const auto write_block = [&](FileId file_id, uint64_t index) {
+    auto written = store_->write_file(file_id, index * kBlockSize, block);
+    while (get_error(written) == StoreError::kWouldBlock && store_->run_pending_tasks()) {
+      written = store_->write_file(file_id, index * kBlockSize, block);
+    }
+    return get_error(written);
+  };
+  disk_->set_capacity(12 << 20);
+  for (uint64_t index = 0; index < 256; ++index) ASSERT_FALSE(write_block(file_id_, index));
+  const FileId job_id = create_file(*store_, "job");
+  // An allocation stores no block, so its writes are no overwrites.
+  ASSERT_TRUE(store_->allocate_range(job_id, {4 << 20, 1 << 30}));
+  uint64_t job_size = 0;
+  for (uint64_t index = 0; index < 5000; ++index) {
+    if (!write_block(job_id, job_size)) ++job_size;
+    ASSERT_FALSE(write_block(file_id_, index * 61 % 256)) << "index=" << index;
+  }
+  EXPECT_GT(job_size * kBlockSize, 8 << 20);
+  EXPECT_LT(job_size * kBlockSize, 12 << 20);
+}
+
+TEST_F(FaultTest, TheSpaceOfADeletedFileStaysAvailableAcrossARestart) {
+  // The log holds all that fills the disk, so it causes no checkpoint.
+  options_.log_bytes = 32 << 20;
+  store_.reset();
+  disk_ = std::make_shared<MemoryDisk>();
+  disk_->set_capacity(2 << 20);
+  store_ = unwrap(LogStore::open(disk_, options_));
+  const FileId file_id = create_file(*store_, "filler");
+  const uint64_t available_bytes = store_->get_space_usage().available_bytes;
+  for (uint64_t offset = 0; store_->write_file(file_id, offset, "x"); offset += kBlockSize) {
+    store_->run_pending_tasks();
+  }
+  ASSERT_EQ(store_->get_space_usage().available_bytes, 0);
+  ASSERT_TRUE(store_->update_metadata(file_id, {.size = 0}));
+  store_->run_pending_tasks();
+  store_.reset();
+  store_ = unwrap(LogStore::open(disk_, options_));
+  EXPECT_GT(store_->get_space_usage().available_bytes, available_bytes / 2);
 }
 
 TEST_F(FaultTest, SmallScatteredWritesDoNotOutgrowTheDisk) {

@@ -37,17 +37,34 @@ TEST_F(ReplicaTest, APositionIsDurableOnlyWhenBothSyncedAndReplicated) {
   EXPECT_EQ(store.get_durable_position(), second_position);
 }
 
-TEST_F(ReplicaTest, AStandbyThatFollowsTheListenerCanTakeOver) {
+TEST_F(ReplicaTest, APositionOnEnoughStandbysIsDurableWithoutTheLocalDisk) {
+  LogStore& store = *primary_.store;
+  const LogPosition first_position = store.put_lease_seconds(1);
+  const LogPosition second_position = store.put_lease_seconds(2);
+  std::vector<LogPosition> reported_positions;
+  for (const LogPosition position : {first_position, second_position}) {
+    store.call_when_durable(position, [&, position] { reported_positions.push_back(position); });
+  }
+  store.set_commit_positions(second_position, first_position);
+  store.run_task(StoreTask::kCallbacks);
+  EXPECT_LT(store.get_local_durable_position(), first_position);
+  EXPECT_EQ(reported_positions, std::vector{first_position});
+  store.run_pending_tasks();
+  EXPECT_EQ(store.get_durable_position(), second_position);
+}
+
+TEST_F(ReplicaTest, AStandbyThatGetsUnwrittenMutationsCanTakeOver) {
   RandomWorkload workload{1};
-  primary_.store->set_batch_listener([&](const LogBatch& batch) {
-    EXPECT_LT(primary_.store->get_local_durable_position(), batch.last.position);
-    EXPECT_EQ(batch.previous, standby_.store->get_last_cursor());
-    while (get_error_kind(standby_.store->append_batch(batch.bytes)) == IoErrorKind::kWouldBlock) {
-      standby_.store->run_pending_tasks();
-    }
-  });
   for (int count = 0; count < 3000; ++count) {
     workload.mutate(*primary_.store);
+    while (standby_.store->get_last_cursor() != primary_.store->get_last_cursor()) {
+      const LogBatch batch = unwrap(primary_.store->read_batch(standby_.store->get_last_cursor()));
+      ASSERT_LT(primary_.store->get_local_durable_position(), batch.last.position);
+      if (const auto appended = standby_.store->append_batch(batch.bytes); !appended) {
+        ASSERT_EQ(appended.error().kind, IoErrorKind::kWouldBlock);
+        standby_.store->run_pending_tasks();
+      }
+    }
     workload.run_random_tasks(*primary_.store);
     workload.run_random_tasks(*standby_.store);
   }
@@ -120,11 +137,10 @@ TEST(RewindTest, EitherRestoresTheForkExactlyOrChangesNothing) {
 
 TEST_F(ReplicaTest, RejectsDamagedRepeatedAndSkippedBatches) {
   std::vector<std::string> batches;
-  primary_.store->set_batch_listener(
-      [&](const LogBatch& batch) { batches.emplace_back(batch.bytes); });
   for (const char* name : {"first", "second"}) {
+    const LogCursor cursor = primary_.store->get_last_cursor();
     create_file(*primary_.store, name);
-    primary_.store->run_pending_tasks();
+    batches.emplace_back(unwrap(primary_.store->read_batch(cursor)).bytes);
   }
   std::string damaged_batch = batches[0];
   damaged_batch.back() ^= 1;

@@ -53,7 +53,9 @@ inline LogPosition write_blocking(Store& store, FileId file_id, uint64_t offset,
   while (true) {
     const auto position = store.write_file(file_id, offset, data);
     if (get_error(position) != StoreError::kWouldBlock) return position.value();
-    wait_for_callback([&](auto callback) { store.call_when_writable(callback); });
+    wait_for_callback([&](auto callback) {
+      store.queue_write(file_id, {offset, data.size()}, callback);
+    });
   }
 }
 

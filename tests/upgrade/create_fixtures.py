@@ -25,6 +25,8 @@ from operator_harness import Agent, Group, Server, Workspace, wait_until  # noqa
 from stopped_command import start_stopped_command  # noqa: E402
 
 MIB = 1 << 20
+# Commit c42fb8a. No release wrote format 5.
+FORMAT_5_BUILD = "0.5.0.dev5"
 
 
 def make_records(name, count):
@@ -219,9 +221,9 @@ def make_import_recipe(contents):
 
 
 RECIPES = {
-    "files": (RELEASES, create_files),
-    "client-records": (RELEASES, create_client_records),
-    "member": (RELEASES, create_member),
+    "files": ([*RELEASES, FORMAT_5_BUILD], create_files),
+    "client-records": ([*RELEASES, FORMAT_5_BUILD], create_client_records),
+    "member": ([*RELEASES, FORMAT_5_BUILD], create_member),
     "restore-marks": (["0.4.0"], create_restore_marks),
     "wildcard-record": (["0.3.0"], create_wildcard_record),
     "imported-ledger": (["0.1.0", "0.2.0"], create_imported_ledger),

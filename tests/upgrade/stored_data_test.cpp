@@ -70,7 +70,7 @@ class FixtureTest : public TransferTest {
   /// Serves the directory until all its data has the current format.
   static std::unique_ptr<LogStore> upgrade_store(const fs::path& data_directory) {
     auto store = unwrap(LogStore::open(data_directory, {.has_threads = false}));
-    EXPECT_EQ(CheckpointFile::read_version(data_directory / "metadata"), 5);
+    EXPECT_EQ(CheckpointFile::read_version(data_directory / "metadata"), 6);
     EXPECT_FALSE(store->convert_legacy_records());
     store->run_pending_tasks();
     unwrap(store->write_checkpoint());
@@ -82,7 +82,8 @@ class FixtureTest : public TransferTest {
 
 class ReleaseTest : public FixtureTest, public testing::WithParamInterface<std::string> {};
 
-INSTANTIATE_TEST_SUITE_P(Releases, ReleaseTest, testing::Values("0.1.0", "0.2.0", "0.3.0", "0.4.0"),
+INSTANTIATE_TEST_SUITE_P(Releases, ReleaseTest,
+                         testing::Values("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0.dev5"),
                          [](const auto& info) {
                            return absl::StrReplaceAll(info.param, {{".", "_"}});
                          });
@@ -97,6 +98,24 @@ TEST_P(ReleaseTest, ItsStoreAndSnapshotOpenBeforeAndAfterTheUpgrade) {
     run_rangefs(0, {"backup", directory_.get_path("new"), "--snapshot", "1", "--data-dir", data_});
     expect_restored_files({"new"}, "expected-1");
   }
+}
+
+TEST_P(ReleaseTest, ItsFilesGetExactUsage) {
+  extract_fixture(GetParam(), "files");
+  const auto store = upgrade_store(data_);
+  EXPECT_EQ(store->get_uncounted_file_count(), 0);
+  const FileId file_id = *store->lookup_name(kRootFileId, "ledger");
+  const FileMetadata file = *store->get_metadata(file_id);
+  uint64_t data_size = 0;
+  for (DataExtent extent;
+       (extent = unwrap(store->find_data_extent(file_id, extent.offset + extent.length))).length >
+       0;) {
+    data_size += round_up_to_block(extent.length);
+    ASSERT_TRUE(store->write_file(file_id, extent.offset, "x"));
+  }
+  EXPECT_GT(data_size, 0);
+  EXPECT_EQ(file.space_used, data_size);
+  EXPECT_EQ(store->get_metadata(file_id)->space_used, data_size);
 }
 
 TEST_P(ReleaseTest, ACheckThatFindsDamageLeavesItsFormat) {
@@ -177,7 +196,7 @@ TEST_P(ReleaseTest, ItsClientRecordsAreConverted) {
 TEST_P(ReleaseTest, ItsMemberConvertsOnlyWhenItServes) {
   extract_fixture(GetParam(), "member");
   const auto store = unwrap(LogStore::open(directory_.get_path(), {.role = StoreRole::kStandby}));
-  EXPECT_EQ(CheckpointFile::read_version(directory_.get_path("metadata")), 5);
+  EXPECT_EQ(CheckpointFile::read_version(directory_.get_path("metadata")), 6);
   const FileId ledger_id = store->lookup_name(kRootFileId, "ledger").value();
   EXPECT_EQ(read_all(*store, ledger_id), "replicated");
   const auto files = list_client_files(*store);
@@ -187,7 +206,7 @@ TEST_P(ReleaseTest, ItsMemberConvertsOnlyWhenItServes) {
   EXPECT_EQ(store->get_last_cursor(), cursor);
 
   unwrap(store->promote(get_epoch(cursor.position) + 1));
-  EXPECT_TRUE(store->convert_legacy_records());
+  EXPECT_EQ(store->convert_legacy_records(), GetParam() < "0.5.0");
   EXPECT_FALSE(store->convert_legacy_records());
   EXPECT_EQ(list_client_files(*store), files);
 }

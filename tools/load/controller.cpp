@@ -149,6 +149,10 @@ class Controller {
       const uint32_t next_file = totals.next_unpopulated_file;
       return count_running(populators) == 0 ? 0 : file_count - std::min(next_file, file_count);
     });
+    const uint64_t update_count = uint64_t{file_count} * workload_.files.aging_updates;
+    wait_for_stage("aging", update_count, "updates", [&] {
+      return count_running(populators) == 0 ? 0 : update_count - totals.aging_update_count;
+    });
     const Workload::Server& server = workload_.server;
     wait_for_stage("taking snapshots", server.snapshots, "snapshots", [&] {
       if (totals.snapshot_count < server.snapshots &&
@@ -169,7 +173,12 @@ class Controller {
   void create_directories(Interface interface) const {
     const auto ledger = connect_ledger(*context_, interface);
     for (const std::string& path : plan_.get_directories()) {
-      if (const auto result = ledger->create_directory(path); !result) {
+      Outcome<void> result = ledger->create_directory(path);
+      const Workload::Files& files = plan_.get_workload().files;
+      if (result && interface == Interface::kLibrary && files.needs_permissions()) {
+        result = ledger->set_permissions(path, files);
+      }
+      if (!result) {
         throw std::runtime_error(fmt::format("cannot create {}: {}", path, result.error().message));
       }
     }

@@ -83,6 +83,11 @@ class Ledger {
   virtual Outcome<OpenedFile> open_file(const std::string& path, const OpenRequest& request) = 0;
   /// Succeeds if the directory exists.
   virtual Outcome<void> create_directory(const std::string& path) = 0;
+  /// Applies `files.owner_uid` and `files.has_acls`.
+  virtual Outcome<void> set_permissions(const std::string& /*path*/,
+                                        const Workload::Files& /*files*/) {
+    return tl::make_unexpected(Failure{.message = "this interface cannot set permissions"});
+  }
   [[nodiscard]] virtual client::Statistics get_statistics() const { return {}; }
   [[nodiscard]] virtual uint64_t get_message_count() const { return 0; }
 };

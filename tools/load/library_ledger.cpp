@@ -91,6 +91,14 @@ class LibraryLedger final : public Ledger {
     return convert_status(node);
   }
 
+  Outcome<void> set_permissions(const std::string& path, const Workload::Files& files) override {
+    client::AttributeChanges changes{.uid = files.owner_uid};
+    if (files.has_acls) {
+      changes.access_acl = "u::rwx,u:1017:rwx,u:1018:r-x,g::rwx,g:500:rwx,g:600:r-x,o::rwx";
+    }
+    return convert_status(client_->set_path_attributes(path, changes));
+  }
+
   [[nodiscard]] client::Statistics get_statistics() const override {
     return client_->get_statistics();
   }

@@ -20,6 +20,9 @@ WorkFile populate_file(Worker& worker, uint32_t number, std::span<uint64_t> buff
     return RecordWords{buffer.subspan(index * RecordWords::extent, RecordWords::extent)};
   };
   WorkFile file = worker.create_file(number, false);
+  if (const Workload::Files& files = plan.get_workload().files; files.needs_permissions()) {
+    require_success(worker.get_ledger().set_permissions(path, files), path);
+  }
 
   // The last record is written last, so an earlier run has completed a file that has it.
   std::ranges::fill(get_words(0), 0);
@@ -42,23 +45,33 @@ WorkFile populate_file(Worker& worker, uint32_t number, std::span<uint64_t> buff
   return file;
 }
 
-/// Rewrites random records of `files` with their initial contents, until the controller has taken
-/// all snapshots.
+/// Rewrites a random record of `files` with its initial contents.
+void rewrite_record(const Plan& plan, Random& random, const std::vector<WorkFile>& files,
+                    RecordWords words) {
+  const WorkFile& file = files[random.draw_index(files.size())];
+  const uint32_t record = plan.draw_data_record(random);
+  encode_record({file.number, record}, {}, 0, words);
+  require_success(file.handle->write_records(record, std::as_bytes(words)),
+                  plan.get_path(file.number));
+}
+
+/// Ages `files`, and then rewrites their records until the controller has taken all snapshots.
 void rewrite_records(Worker& worker, std::vector<WorkFile>& files, RecordWords words) {
   const Plan& plan = worker.get_plan();
   const Workload::Server& server = plan.get_workload().server;
   SharedState::Totals& totals = worker.get_shared().get_totals();
   Random random = worker.make_random();
+  for (uint64_t count = files.size() * plan.get_workload().files.aging_updates; count > 0;
+       --count) {
+    rewrite_record(plan, random, files, words);
+    ++totals.aging_update_count;
+  }
   while (!files.empty()) {
     const uint32_t snapshot = totals.rewrite_count++ / server.updates_per_snapshot;
     if (snapshot >= server.snapshots) return;
     wait_until([&] { return totals.snapshot_count >= snapshot; }, std::chrono::hours{1},
                std::chrono::milliseconds{1});
-    const WorkFile& file = files[random.draw_index(files.size())];
-    const uint32_t record = plan.draw_data_record(random);
-    encode_record({file.number, record}, {}, 0, words);
-    require_success(file.handle->write_records(record, std::as_bytes(words)),
-                    plan.get_path(file.number));
+    rewrite_record(plan, random, files, words);
   }
 }
 
@@ -73,7 +86,8 @@ void run_populator(Worker& worker) {
   for (uint32_t file = 0; (file = next_file++) < plan.get_workload().files.count;) {
     if (plan.get_file_part(file, context.part_count) == context.part) {
       WorkFile populated = populate_file(worker, file, buffer);
-      if (plan.get_workload().server.snapshots == 0) {
+      if (plan.get_workload().server.snapshots == 0 &&
+          plan.get_workload().files.aging_updates == 0) {
         worker.close_file(populated);
       } else {
         open_files.push_back(std::move(populated));

@@ -131,6 +131,7 @@ class SharedState {
   struct Totals {
     std::atomic<TimePoint> start_time;
     std::atomic<uint32_t> next_unpopulated_file;
+    std::atomic<uint64_t> aging_update_count;
     /// Populators rewrite records between snapshots.
     std::atomic<uint32_t> rewrite_count;
     std::atomic<uint32_t> snapshot_count;

@@ -42,10 +42,9 @@ class ThroughputProcess {
 
   /// Opens popular files, which other processes have open too.
   void open_shared_files() {
-    const ZipfDistribution indexes(load_.file_count, load_.file_skew);
     std::set<uint32_t> chosen;
     while (chosen.size() < std::min(load_.files_per_process, load_.file_count)) {
-      chosen.insert(indexes.draw_index(random_));
+      chosen.insert(file_indexes_.draw_index(random_));
     }
     for (const uint32_t index : chosen) {
       files_.push_back(worker_.create_file(plan_.get_throughput_file(index), false));
@@ -72,6 +71,23 @@ class ThroughputProcess {
     if (!hold) return;
     worker_.complete_hold(file, *hold, reads && is_exclusive ? Access::kUpdate : Access::kNone);
     worker_.add_sample(Metric::kOperation, scheduled_at, worker_.get_time());
+  }
+
+  /// Creates this process's share of the files that all processes use.
+  void create_shared_files() {
+    for (uint32_t index = index_; index < load_.file_count; index += load_.get_process_count()) {
+      WorkFile file = worker_.create_file(plan_.get_throughput_file(index), false);
+      worker_.close_file(file);
+    }
+  }
+
+  /// Opens one of those files, makes a locked durable update, and closes it.
+  void open_and_update(Duration scheduled_at) {
+    WorkFile file{plan_.get_throughput_file(file_indexes_.draw_index(random_))};
+    const auto hold = worker_.lock_and_read(file, {plan_.draw_record(random_)});
+    if (hold) worker_.complete_hold(file, *hold, Access::kUpdate);
+    worker_.close_file(file);
+    if (hold) worker_.add_sample(Metric::kOperation, scheduled_at, worker_.get_time());
   }
 
   /// Times a batch of pairs on a private file. Recording each hold would cost as much as the pair.
@@ -148,6 +164,7 @@ class ThroughputProcess {
   const Workload::Throughput& load_;
   uint32_t index_;
   Random random_;
+  const ZipfDistribution file_indexes_{load_.file_count, load_.file_skew};
   std::vector<WorkFile> files_;
   size_t operation_count_ = 0;
 };
@@ -164,6 +181,9 @@ void run_throughput(Worker& worker) {
   auto operate = &ThroughputProcess::lock_record;
   if (load.operation == Operation::kLock || load.operation == Operation::kUpdate) {
     process.open_shared_files();
+  } else if (load.operation == Operation::kOpenUpdate) {
+    process.create_shared_files();
+    operate = &ThroughputProcess::open_and_update;
   } else if (load.operation == Operation::kRangeRace) {
     process.list_private_files(leader_index, true);
     operate = &ThroughputProcess::race_for_range;

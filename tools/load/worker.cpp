@@ -1,10 +1,12 @@
 #include "load/worker.h"
 
 #include <fmt/format.h>
+#include <sched.h>
 #include <sys/prctl.h>
 
 #include <list>
 
+#include "base/scheduling.h"
 #include "load/record.h"
 #include "load/relay.h"
 
@@ -306,6 +308,11 @@ void run_process(RunContext& context, const Process& process) {
   };
   // Desktops keep the default 50 us, which lets the kernel combine their timer interrupts.
   if (process.role != Role::kDesktop) prctl(PR_SET_TIMERSLACK, 1);
+  // Each such client stands for a machine of its own, where no other client would delay a wake-up.
+  // Batch jobs really share their cores, with the mount too.
+  if (process.interface != Interface::kMount && sched_getscheduler(0) == SCHED_OTHER) {
+    request_short_time_slice();
+  }
 
   std::list<Relay> relays;
   if (process.role == Role::kDesktop &&

@@ -77,6 +77,7 @@ class Worker {
   void add_unstarted_samples(Metric metric, Duration scheduled_at, Duration now,
                              uint32_t count = 1) const;
   /// The requests that the interface has sent; 0 if it does not count them.
+  [[nodiscard]] Ledger& get_ledger() const { return *ledger_; }
   [[nodiscard]] uint64_t get_message_count() const { return ledger_->get_message_count(); }
 
   /// For set-up: throws on failure.

@@ -173,7 +173,10 @@ void read_section(Settings& settings, Workload::Files& files) {
   settings.read_scaled("files.count", files.count, kMaxFileCount);
   settings.read_number("files.size_mib", files.size_mib, 1, 1 << 20);
   settings.read_number("files.data_kib", files.data_kib, 8, 1 << 30);
+  settings.read_number("files.aging_updates", files.aging_updates, 0, 1e6);
   settings.read_number("files.record_skew", files.record_skew, 0, kMaxSkew);
+  settings.read_number("files.owner_uid", files.owner_uid, 0, 1e9);
+  settings.read_flag("files.has_acls", files.has_acls);
   settings.read_list("files.volumes", files.volumes);
   settings.read_number("files.volume_skew", files.volume_skew, 0, kMaxSkew);
 }
@@ -226,8 +229,9 @@ void read_section(Settings& settings, Workload::Throughput& load) {
   settings.read_scaled("throughput.mount_processes", load.mount_processes, kMaxProcessCount);
   settings.read_scaled("throughput.wire_processes", load.wire_processes, kMaxProcessCount);
   settings.read_flag("throughput.polls_for_replies", load.polls_for_replies);
-  settings.read_choice("throughput.operation", load.operation,
-                       {"lock", "local_lock", "update", "open", "race", "range_race"});
+  settings.read_choice(
+      "throughput.operation", load.operation,
+      {"lock", "local_lock", "update", "open", "race", "range_race", "open_update"});
   settings.read_number("throughput.operations_per_second", load.operations_per_second, 0, 1e8);
   settings.read_number("throughput.file_count", load.file_count, 1, kMaxFileCount);
   settings.read_number("throughput.files_per_process", load.files_per_process, 1, 2000);

@@ -16,7 +16,15 @@ inline constexpr uint64_t kRecordSize = 4096;
 /// How a process reaches the files.
 enum class Interface : uint8_t { kLibrary, kMount, kWire };
 
-enum class Operation : uint8_t { kLock, kLocalLock, kUpdate, kOpen, kRace, kRangeRace };
+enum class Operation : uint8_t {
+  kLock,
+  kLocalLock,
+  kUpdate,
+  kOpen,
+  kRace,
+  kRangeRace,
+  kOpenUpdate
+};
 
 /// A workload file. docs/load-generator.md describes each key. Times count from the end of set-up.
 struct Workload {
@@ -31,9 +39,15 @@ struct Workload {
     uint32_t count = 0;
     uint32_t size_mib = 50;
     uint32_t data_kib = 1024;
+    /// For each file.
+    uint32_t aging_updates = 0;
     double record_skew = 0.8;
     std::vector<std::string> volumes = {""};
     double volume_skew = 0;
+    uint32_t owner_uid = 0;
+    bool has_acls = false;
+
+    [[nodiscard]] bool needs_permissions() const { return owner_uid != 0 || has_acls; }
   } files;
 
   struct Desktops {

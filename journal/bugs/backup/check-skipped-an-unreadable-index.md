@@ -9,3 +9,7 @@
 **Fix.** It reports each file whose index or history is unreadable.
 
 **Test.** `operator/check_skip_data_ignores_unreadable_index`.
+
+**Open.** After `restore --path` of a file whose index nodes are all damaged, `check` can keep reporting that index. It did when the
+restore shortened the file from 900 blocks to 100 or 400, or from 400 to 0. It did not from 100 blocks to 1, or without a truncation.
+The cause is not isolated.

@@ -11,6 +11,8 @@ no range for a write past the end, because nobody may cache anything there.
 **Fix.** When a client loses its server state, it discards the cache of each file that has an unanswered change.
 
 **Tests.** The fault case of 11.12, on real processes; it fails without the fix. The seed passes too, but the fix
-changes its schedule, so that shows nothing.
+changes its schedule, so that shows nothing. Since [29.1](../state/read-of-uncommitted-write.md) the server delays the read of such a hole, and the
+case requires that it does.
 
-**Cost.** Those files are read again after a restart.
+**Cost.** Those files were read again after a restart, and after a silent failure most desktops have one. So the cache is now discarded only if it
+has stored a read during the change. The case's option `--previous-release` covers that, because a current server returns no such hole.

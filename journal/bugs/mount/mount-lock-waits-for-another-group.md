@@ -1,4 +1,4 @@
-# A lock on a mount waits for another group's outage (8.12): not fixed
+# A lock on a mount waits for another group's outage (8.12)
 
 **Found by.** The promise check of a cluster with all faults, seed 9103.
 
@@ -9,8 +9,7 @@ No other promise was broken.
 **Cause.** The fix of 3.9. The kernel uses its own copy of a file's size without asking, so a mount confirms the sizes
 of a process's shared files before it reports a grant. It holds the lock meanwhile.
 
-**Alternatives.** Waiting only 1 s for a silent group is the previous behavior, which gave short copies and lost mapped
-stores under a lock. That is worse than a wait, so the fix stays. Releasing the lock during the wait would spare the
-other clients; it was not attempted.
+**Fix.** [Change leases](../../design/cluster/change-leases.md). Waiting only 1 s for a silent group was the behavior before 3.9, which gave
+short copies and lost mapped stores under a lock.
 
-**Tests.** The open case of 8.12. The promise checker is unchanged, so its full run on a cluster reports these waits.
+**Tests.** `cluster/mount_lock_waits_for_another_group` and `cluster/mount_lock_queries_every_group`.

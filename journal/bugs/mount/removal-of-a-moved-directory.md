@@ -11,5 +11,5 @@ with the change.
 **Tests.** `mount/removal-spares-moved-directory`, also against the 0.3.0 server, and
 `mount/live-directory-looks-empty-after-rmdir-race --descriptor`.
 
-**Cost.** A new negotiated operation. If a move also races with the call's second attempt, the call fails with
-`ESTALE` and changes nothing.
+**Cost.** A new negotiated operation. If a move also races with the call's second attempt, the call failed with
+`ESTALE`, until [4.25](estale-from-a-rename-over-a-moved-directory.md) was fixed.

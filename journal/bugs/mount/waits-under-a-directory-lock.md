@@ -11,9 +11,10 @@ new name's. A first LOOKUP restarts after 0.5 s if the parent's group says that 
 **Tests.** `mount/unlink-behind-new-write-blocks-directory` with `--link`, `--same-name` and `--existing`, and
 `cluster/known_46_lookup_of_failed_volume_blocks_parent`, also with `--mkdir`.
 
-**Open.** The restart cannot help a change of the volume's own name (`--existing`), an untraceable caller, or a call
-that has already used the kernel's one retry. A thread's identical later call looks like that one. For a rename
-between directories no fix can exist: `lock_rename` holds the file system's one mutex until the reply, and only the
-group that is down knows the result.
+**A `mkdir` of the volume's own name** (`--existing`) cannot be restarted. But the root group has said that the name exists, so its LOOKUP now fails with
+`EEXIST`, which the kernel returns. The mount recognizes that LOOKUP by the caller's kernel stack: a path's last component could also be reached earlier, through a symbolic link.
+
+**Limits.** The restart cannot help an untraceable caller, or a call that has already used the kernel's one retry. A removal or rename of a volume always fails, but its error depends on
+the volume root's owner, which only the group that is down knows. For a rename between directories no fix can exist: `lock_rename` holds the file system's one mutex until the reply.
 
 **Cost.** A timer for each LOOKUP that goes to the server, and one more request after 0.5 s.

@@ -9,7 +9,7 @@ The four verdicts in bold name a fault that the change hid. Unless a row gives a
 | Commit | Change | Verdict | Now |
 |---|---|---|---|
 | 0290703 | The test of an old disk image repeats its set-up until quorum commit is off. | **Hid 7.12:** two of three members could not serve. | Quorum commit is gone, and the test is restored. |
-| 7178ab7, 6f4510b | The promise checker accepts `EIO` on a file that was opened just after its client resumed. | **Hides 1.14.** It excuses only a file that got no lock and wrote nothing. | The open case `library/known_31_open_after_resume_is_fenced`. The exception stays, since a random run cannot be an expected failure. |
+| 7178ab7, 6f4510b | The promise checker accepts `EIO` on a file that was opened just after its client resumed. | **Hides 1.14.** It excuses only a file that got no lock and wrote nothing. | The exception stayed until [the fence was defined by the report](../client/needless-fencing.md). |
 | b5ea5a7 | The differential test refreshes open directories after a change of mode. | **Hides a part of 4.14.** | The new open case `mount/removed-directory-keeps-old-mode`. The refresh stays, for the same reason. |
 | 1f8fdb2 | A test of slow primaries counts changes of primary, not epochs. | **Hid a needless election.** The earlier check still fails with a slow disk: the third handover elects a member that is replaced 5 ms later, before it serves. That outage is 25 ms of virtual time, and the other two are 24 and 26 ms. | The test allows no such election. Its [cause](needless-election-in-the-group-model.md) was in the model. |
 | 385245c | The kills after each step of a handoff use too many locks for a callback reply. | Lost the coverage of the usual handoff. | `InterruptedHandoffReplyTest` kills the server with and without the reply. It found no fault. |

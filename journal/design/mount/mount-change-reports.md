@@ -31,6 +31,7 @@ timed out and executes late is refused by its attempt number.
 A grant says nothing about another replica group. That group is asked, with one request for all concurrent locks, if
 the locker has opened a file there or is younger than an open there, which it may have inherited. Waiting without a
 limit would let one group's outage stop the others' locks, and the kernel has no "size unknown", so the wait ends after 1 s.
+[Change leases](../cluster/change-leases.md) have since replaced that request.
 
 ## Setting the size without the caller's help
 

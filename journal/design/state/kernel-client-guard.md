@@ -78,3 +78,5 @@ Later findings: a restart needs [stored changes](../../bugs/state/restart-forgot
 - A LOCKU waits only for changes in its own replica group. In another one, a killed program's delayed RENAME can still land, and so
   can its write, before the next holder's.
 - A correct unlocked write in the resend window is the same request as a late one, and fails (9.19).
+
+[Drains](kernel-client-drain.md) later closed the second of these, and replaced the 0.3 s after a restart.

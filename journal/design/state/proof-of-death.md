@@ -36,5 +36,10 @@ operation of a revoked client fails.
 
 A container that is started again has a new `/dev/shm`, and a rebooted host an empty one. Both wait for the lease.
 
+**A second file (12.10).** At an ordinary user's last logout, logind's `RemoveIPC` deletes all that the user has in `/dev/shm`, so a program that was killed later, or by
+the logout itself, left no proof. Creating the file again would miss the second case. Moving it to `/var/tmp` would lose the proof for units with `PrivateTmp`, and for
+read-only containers. So users from 1000 on, whom logind does not exempt, have one file in each directory. The boot ID already rejects a file from before a reboot, or from another
+host that shares the directory. `library/proof_of_death_outlasts_logout` is the case.
+
 **Measured.** From the successor's connect to holding the lock, in Python, 20 runs on a machine with a load of 35
 to 50 on 32 cores: a median of 27 ms, and 81 ms at worst.

@@ -5,6 +5,11 @@
 namespace rangefs {
 namespace {
 
+/// 0 only without any lag.
+int64_t get_lag_milliseconds(Duration lag) {
+  return std::chrono::ceil<std::chrono::milliseconds>(lag).count();
+}
+
 AdminJson describe_group(const GroupStatus& status) {
   AdminJson members = AdminJson::array();
   for (const MemberStatus& member : status.members) {
@@ -12,7 +17,10 @@ AdminJson describe_group(const GroupStatus& status) {
     members.push_back({{"name", member.name},
                        {"role", member.name == status.primary ? "primary" : "standby"},
                        {"reachable", member.is_reachable},
+                       {"voter", member.is_voter},
                        {"in_sync", member.is_in_sync},
+                       {"lag_milliseconds",
+                        member.lag ? AdminJson(get_lag_milliseconds(*member.lag)) : AdminJson{}},
                        {"slow", member.is_slow},
                        {"log_position",
                         member.is_reachable ? fmt::format("{}:{}", member.tail.epoch, index) : ""},
@@ -23,6 +31,7 @@ AdminJson describe_group(const GroupStatus& status) {
   AdminJson result = {{"group", status.group},        {"node", status.node},
                       {"epoch", status.epoch},        {"primary", status.primary},
                       {"serving", status.is_serving}, {"etcd_available", status.is_etcd_available}};
+  result["commit"] = status.commits_on_majority ? "majority" : "all";
   if (!status.unavailability_reason.empty())
     result["unavailability_reason"] = status.unavailability_reason;
   const std::string& etcd_error = status.etcd_fault.empty() ? status.etcd_error : status.etcd_fault;
@@ -41,8 +50,15 @@ std::vector<MetricSample> collect_metrics(const GroupStatus& status) {
        static_cast<double>(status.is_etcd_available)}};
   for (const MemberStatus& member : status.members) {
     samples.push_back({"replication_in_sync",
-                       "1 if the member is in the in-sync set.",
+                       "1 if the member could take over, and lags by at most 100 ms.",
                        static_cast<double>(member.is_in_sync),
+                       {{"member", member.name}}});
+  }
+  for (const MemberStatus& member : status.members) {
+    if (!member.lag) continue;
+    samples.push_back({"replication_lag_seconds",
+                       "For how long the member has lacked a committed entry.",
+                       std::chrono::duration<double>(*member.lag).count(),
                        {{"member", member.name}}});
   }
   return samples;
@@ -53,7 +69,7 @@ std::optional<std::string> check_health(const GroupStatus& status) {
   if (!status.etcd_fault.empty()) return status.etcd_fault;
   for (const MemberStatus& member : status.members) {
     if (member.is_unsupported) return describe_unsupported_member(member.name);
-    if (member.is_in_sync) continue;
+    if (member.is_following) continue;
     const bool is_older = member.is_reachable && member.protocol_version < kProtocolVersion;
     return fmt::format("member {} is not in sync{}", member.name,
                        is_older ? "; it runs an earlier version, so upgrade it" : "");
@@ -67,6 +83,10 @@ void add_warnings(const GroupStatus& status, Health& health) {
         "a failover needs etcd, which this member cannot reach ({})", status.etcd_error));
   }
   for (const MemberStatus& member : status.members) {
+    if (member.is_voter && member.lag > kMaxInSyncLag) {
+      health.warnings.push_back(fmt::format("member {} has lacked acknowledged writes for {} ms",
+                                            member.name, get_lag_milliseconds(*member.lag)));
+    }
     if (!member.is_slow) continue;
     health.warnings.push_back(fmt::format(
         "member {} is much slower than the others; check its network, disk and CPU", member.name));

@@ -98,14 +98,14 @@ void FileCache::store_write(PendingIo& io, uint64_t offset, std::span<const std:
     erase_data(offset, end);
   }
   if (end > end_of_file_) set_end_of_file(end);
-  note_change(offset, end);
+  record_change(offset, end);
 }
 
 void FileCache::invalidate_range(uint64_t offset, uint64_t size) {
   const uint64_t end = offset + std::min(size, kUnknownOffset - offset);
   erase_data(offset, end);
   set_end_of_file(kUnknownOffset);
-  note_change(offset, end);
+  record_change(offset, end);
 }
 
 void FileCache::invalidate_attributes() { invalidate_range(0, 0); }
@@ -184,7 +184,7 @@ void FileCache::erase_data(uint64_t offset, uint64_t end) {
   }
 }
 
-void FileCache::note_change(uint64_t offset, uint64_t end) {
+void FileCache::record_change(uint64_t offset, uint64_t end) {
   ++version_;
   attributes_.reset();
   for (PendingIo& io : pending_ios_) {

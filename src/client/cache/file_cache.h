@@ -84,7 +84,7 @@ class FileCache {
   Block* get_or_add_block(uint64_t index, AccessPattern pattern);
   void evict_block(Block& block);
   void erase_data(uint64_t offset, uint64_t end);
-  void note_change(uint64_t offset, uint64_t end);
+  void record_change(uint64_t offset, uint64_t end);
   void set_end_of_file(uint64_t offset);
 
   BlockPool& pool_;

@@ -16,9 +16,10 @@ class ScanDetector {
     return continues_run(offset) && load(read_count_) >= kMinReadCount;
   }
 
-  void note_read(uint64_t offset, uint64_t size) {
+  void record_read(uint64_t offset, uint64_t size) {
     if (!continues_run(offset)) {
-      if (load(read_count_) >= kEstablishedReadCount && load(stray_count_) < kMaxStrayCount) {
+      if (load(read_count_) >= kEstablishedReadCount &&
+          load(stray_count_) < kMaxNonsequentialCount) {
         return store(stray_count_, load(stray_count_) + 1);
       }
       restart_run(offset);
@@ -40,7 +41,7 @@ class ScanDetector {
   using Counter = std::atomic<uint64_t>;
   static constexpr uint64_t kMinReadCount = 3;
   static constexpr uint64_t kEstablishedReadCount = 8;
-  static constexpr uint64_t kMaxStrayCount = 3;
+  static constexpr uint64_t kMaxNonsequentialCount = 3;
 
   static uint64_t load(const Counter& counter) { return counter.load(std::memory_order_relaxed); }
   static void store(Counter& counter, uint64_t value) {

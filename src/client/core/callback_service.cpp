@@ -60,6 +60,12 @@ class CallbackCompound {
       hand_over_file(core_, args, sequence_.referring_calls, writer_);
       return Status::kOk;
     }
+    if (op == CallbackOp::kWitness) {
+      nfs::CallbackWitnessArgs args;
+      if (!reader_(args)) return Status::kBadXdr;
+      writer_(core_.session.witness_entry(args));
+      return Status::kOk;
+    }
     if (op == CallbackOp::kOfferFile) {
       nfs::CallbackOfferFileArgs args;
       if (!reader_(args)) return Status::kBadXdr;
@@ -82,6 +88,7 @@ class CallbackCompound {
     }
     if (op == CallbackOp::kRecallDirectory) return recall_directory(core_, reader_, writer_);
     if (op == CallbackOp::kFilesChanged && core_.options.wants_change_reports) {
+      ++core_.session.get_change_notices().recall_count;
       core_.effects.report_changed_files(core_.options.group_index);
       return Status::kOk;
     }

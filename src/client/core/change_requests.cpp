@@ -6,6 +6,21 @@
 namespace rangefs::client {
 namespace {
 
+/// Has the application list the changes again once the server may grant its change lease, if a lock
+/// in another group needs that.
+void schedule_lease_renewal(CoreState& core) {
+  ChangeNotices& notices = core.session.get_change_notices();
+  if (!notices.has_leases || !core.has_open_files() ||
+      std::ranges::count_if(core.shared->cores, &CoreState::has_open_files) < 2 ||
+      std::exchange(notices.has_renewal_timer, true)) {
+    return;
+  }
+  core.timers.add_timer(core.now + nfs::kChangeLeaseHoldoff, [&core, &notices] {
+    notices.has_renewal_timer = false;
+    core.effects.report_changed_files(core.options.group_index);
+  });
+}
+
 class ListRequest final : public Request {
  public:
   ListRequest(CoreState& core, Callback<ChangedFiles> callback)
@@ -54,6 +69,7 @@ class ListRequest final : public Request {
     } else {
       notices_.listed_gap_count = gap_count_;
     }
+    if (notices_.get_lease_serial() != lease_serial_) schedule_lease_renewal(core_);
     finish_call(std::move(changed));
   }
 
@@ -80,6 +96,7 @@ class ListRequest final : public Request {
   ChangeNotices& notices_;
   Callback<ChangedFiles> callback_;  // Empty once the call is complete or has timed out.
   Interruption interruption_;
+  const uint64_t lease_serial_ = notices_.get_lease_serial();
   uint64_t gap_count_ = 0;  // When the latest attempt was sent.
 };
 

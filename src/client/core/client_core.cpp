@@ -23,12 +23,12 @@ struct Core final : CoreState {
   void lose_file(FileState& file, nfs::Status status) override {
     client::lose_file(*this, file, status);
   }
-  void forget_server_state() override { client::forget_server_state(*this); }
+  void erase_server_state() override { client::erase_server_state(*this); }
   void start_reclaim() override { client::start_reclaim(*this); }
   [[nodiscard]] bool may_release_state() const override {
     return !get_write_fence(*this).has_abandoned_mutation(*this, true);
   }
-  void release_dead_client(DeathProof proof) override {
+  void release_dead_client(ProcessExitProof proof) override {
     client::release_dead_client(*this, std::move(proof));
   }
   void handle_revocation() override {
@@ -99,7 +99,7 @@ void ClientCore::handle_record(std::span<const std::byte> record, TimePoint now)
     XdrReader reader{{reinterpret_cast<const char*>(record.data()), record.size()}};
     MessagePrefix prefix;
     if (!reader(prefix) || prefix.type > MessageType::kReply) return core.session.drop_connection();
-    core.session.note_received_record();
+    core.session.record_input();
     if (prefix.type == MessageType::kCall) {
       return handle_callback(core, prefix.xid, reader, callback_writer_);
     }

@@ -5,9 +5,13 @@
 namespace rangefs::client {
 namespace {
 
+/// Covers a difference in clock rates, and the time from a server's check of a deadline to the
+/// change.
+constexpr Duration kChangeWindowMargin = std::chrono::seconds{1};
+
 /// The release of one process's state, which its requests share.
 struct Release {
-  DeathProof proof;
+  ProcessExitProof proof;
   std::vector<CoreState*> cores;
   size_t unfenced_count = 0;
 };
@@ -54,7 +58,7 @@ class ReleaseRequest final : public Request {
 
 }  // namespace
 
-void release_dead_client(CoreState& core, DeathProof proof) {
+void release_dead_client(CoreState& core, ProcessExitProof proof) {
   if (core.shared->dead_client_tokens.contains(proof.token)) return;
   std::vector<CoreState*> cores = core.shared->cores;
   std::erase_if(cores, [&](const CoreState* other) {
@@ -62,9 +66,16 @@ void release_dead_client(CoreState& core, DeathProof proof) {
            std::ranges::count(proof.group_indexes, other->options.group_index) == 0;
   });
   const size_t unfenced_count = cores.size() > 1 ? cores.size() : 0;
-  ReleaseRequest::submit_to_all_cores(
-      std::make_shared<Release>(Release{std::move(proof), std::move(cores), unfenced_count}),
-      core.now);
+  const auto release =
+      std::make_shared<Release>(Release{std::move(proof), std::move(cores), unfenced_count});
+  ReleaseRequest::submit_to_all_cores(release, core.now);
+  if (unfenced_count == 0 || !release->proof.has_bounded_changes) return;
+  // By then every group refuses the dead process's changes, even one that is unreachable.
+  core.timers.add_timer(core.now + kChangeWindow + kChangeWindowMargin, [release, &core] {
+    if (std::exchange(release->unfenced_count, 0) > 0) {
+      ReleaseRequest::submit_to_all_cores(release, core.now);
+    }
+  });
 }
 
 }  // namespace rangefs::client

@@ -8,6 +8,6 @@ namespace rangefs::client {
 /// lock in one group may guard a write that is still on its way to another, so no group releases
 /// anything until all have fenced the process. After a failure the state lasts until its lease
 /// ends.
-void release_dead_client(CoreState& core, DeathProof proof);
+void release_dead_client(CoreState& core, ProcessExitProof proof);
 
 }  // namespace rangefs::client

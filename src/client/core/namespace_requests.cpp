@@ -2,9 +2,10 @@
 
 #include <unistd.h>
 
-#include "client/core/attribute_conversion.h"
 #include "client/core/file_lifecycle.h"
 #include "client/core/simple_request.h"
+#include "client/data/attribute_conversion.h"
+#include "client/data/attribute_ticket.h"
 #include "wire/name_types.h"
 #include "wire/volume_types.h"
 
@@ -17,7 +18,7 @@ using nfs::Status;
 
 constexpr uint32_t kMinDirectoryReplySize = 1024;
 
-nfs::GetAttrArgs make_getattr() { return {get_attribute_mask()}; }
+nfs::GetAttrArgs make_getattr(const CoreState& core) { return {get_attribute_mask(core.session)}; }
 
 Attributes take_attributes(Reply& reply) {
   nfs::Attributes attributes;
@@ -35,11 +36,13 @@ void submit_getattr(CoreState& core, const std::string& handle,
   }
   auto& request = submit_query<Attributes>(
       core, credentials,
-      [handle](CallBuilder& builder) { builder.add_operations(PutFhArgs{handle}, make_getattr()); },
+      [&core, handle](CallBuilder& builder) {
+        builder.add_operations(PutFhArgs{handle}, make_getattr(core));
+      },
       [&core, file, namespace_version = core.namespace_version,
        cache_version = file != nullptr ? file->cache.get_version() : 0](Reply& reply) {
         reply.skip_results(1);
-        const Attributes attributes = take_attributes(reply);
+        Attributes attributes = take_attributes(reply);
         if (file != nullptr && reply.get_status() == Status::kOk && core.may_cache(*file)) {
           file->cache.store_attributes({attributes, namespace_version}, cache_version);
         }
@@ -88,21 +91,25 @@ void submit_setattr(CoreState& core, const MutationToken& token, const std::stri
       if (changed_file == nullptr) return;
       changed_file->cache.invalidate_range(changed_range.offset, changed_range.length);
     };
+    const auto ticket = std::make_shared<AttributeTicket>();
     auto& request = submit_change<Attributes>(
         core, token, credentials,
-        [handle, open, values](CallBuilder& builder, const MutationToken& permission) {
+        [&core, handle, open, values, ticket](CallBuilder& builder,
+                                              const MutationToken& permission) {
+          ticket->begin_attempt(core, core.find_file(handle), /*changes_namespace=*/true);
           const nfs::Stateid stateid = open ? open->file->open_stateid : nfs::kAnonymousStateid;
           builder.add_operations(PutFhArgs{handle});
           permission.add_operation(builder, nfs::SetAttrArgs{stateid, values.get_view()});
-          builder.add_operations(make_getattr());
+          builder.add_operations(make_getattr(core));
         },
-        [&core, invalidate_cache, file = pin.get(), write_serial](Reply& reply) {
-          invalidate_cache();
+        [&core, handle, ticket, invalidate_cache, file = pin.get(), write_serial](Reply& reply) {
           nfs::Bitmap attributes_set;
           reply.skip_results(1);
-          if (reply.take_result(attributes_set) && file != nullptr) {
-            confirm_writes(core, *file, write_serial);
+          const bool is_set = reply.take_result(attributes_set);
+          if (FileState* changed_file = core.find_file(handle)) {
+            ticket->finish_attempt(core, *changed_file, peek_attributes(reply), invalidate_cache);
           }
+          if (is_set && file != nullptr) confirm_writes(core, *file, write_serial);
           return take_attributes(reply);
         },
         std::move(callback));
@@ -165,27 +172,39 @@ uint32_t encode_name_flags(const NameOptions& options) {
 }
 
 /// Submits a LINK, REMOVE or RENAME, and calls `configure(request)`. `encoder(builder, add_change)`
-/// passes the arguments of that operation to `add_change`.
+/// passes the arguments of that operation to `add_change`, and `decoder` reads all of its results.
+/// `directory` is as in `NameOptions::directory_attributes`.
 template <typename T>
-void submit_name_change(CoreState& core, const Caller& caller, const NameOptions& options,
-                        std::optional<FenceStamp> stamp, auto encoder, auto decoder,
-                        const auto& configure, Callback<T> callback) {
+void submit_name_change(CoreState& core, const Handle& directory, const Caller& caller,
+                        const NameOptions& options, std::optional<FenceStamp> stamp, auto encoder,
+                        auto decoder, const auto& configure, Callback<T> callback) {
   const uint32_t flags = encode_name_flags(options);
   const bool requires_flags = options.no_replace || options.dry_run;
   const uint64_t directory_id = options.expected_directory_id;
   // Shared with the decoder, because a new session can have other features.
   const auto has_extensions = std::make_shared<bool>();
+  const auto directory_attributes = options.directory_attributes;
   const auto encode = [=, &core](CallBuilder& builder, const auto& add_change) {
     *has_extensions = core.session.has_extensions();
     if (*has_extensions && directory_id != 0)
       builder.add_operations(nfs::ExpectDirectoryArgs{directory_id});
     if (*has_extensions && flags != 0) builder.add_operations(nfs::SetNameFlagsArgs{flags});
     if (*has_extensions || !requires_flags) encoder(builder, add_change);
+    if (*has_extensions && directory_attributes)
+      builder.add_operations(PutFhArgs{directory.bytes}, make_getattr(core));
+  };
+  const auto decode_with_directory = [=](Reply& reply) -> Result<T> {
+    Result<T> result = decoder(reply);
+    // The change has succeeded even if its directory is gone by now.
+    if (Reply rest = reply; directory_attributes && rest.skip_results(1))
+      *directory_attributes = peek_attributes(rest);
+    return result;
   };
   const auto decode = [=, is_dry_run = options.dry_run](Reply& reply) -> Result<T> {
     if (*has_extensions && directory_id != 0) reply.skip_results(1);
     if (*has_extensions && flags != 0) reply.skip_results(1);
-    if (*has_extensions || !requires_flags) return decoder(reply);
+    if (*has_extensions) return decode_with_directory(reply);
+    if (!requires_flags) return decoder(reply);
     if (is_dry_run) return {};
     return tl::make_unexpected(make_errno_error(EINVAL, "the server lacks no_replace"));
   };
@@ -285,9 +304,9 @@ void lookup_node(CoreState& core, Location location, const Caller& caller,
   const size_t component_count = location.components.size();
   submit_query<Node>(
       core, core.session.encode_credentials(caller),
-      [location = std::move(location)](CallBuilder& builder) {
+      [&core, location = std::move(location)](CallBuilder& builder) {
         encode_location(builder, location, location.components.size());
-        builder.add_operations(nfs::GetFhArgs{}, make_getattr());
+        builder.add_operations(nfs::GetFhArgs{}, make_getattr(core));
       },
       [&core, component_count](Reply& reply) {
         reply.skip_results(component_count + 1);
@@ -310,8 +329,11 @@ void get_attributes(CoreState& core, const OpenReference& open, Callback<Attribu
 }
 
 void set_attributes(CoreState& core, const Handle& handle, const AttributeChanges& changes,
-                    const Caller& caller, Callback<Attributes> callback) {
-  submit_mutation(core, {}, std::move(callback),
+                    const Caller& caller, Callback<Attributes> callback,
+                    std::optional<FenceStamp> stamp) {
+  if (const auto valid = check_acls(changes); !valid)
+    return callback(tl::make_unexpected(valid.error()));
+  submit_mutation(core, {.stamp = stamp}, std::move(callback),
                   [&](const MutationToken& token, Callback<Attributes> done) {
                     submit_setattr(core, token, handle.bytes, nullptr, changes,
                                    core.session.encode_credentials(caller), std::move(done));
@@ -367,12 +389,13 @@ void read_directory(CoreState& core, const Handle& directory, uint64_t cookie, u
         const uint32_t size =
             std::clamp(max_bytes, kMinDirectoryReplySize, core.session.get_max_io_size());
         const nfs::Bitmap extra_mask{Attr::kFilehandle, Attr::kRdattrError, Attr::kMountedOnFileid};
-        builder.add_operations(PutFhArgs{directory.bytes},
-                               nfs::ReadDirArgs{.cookie = cookie,
-                                                .directory_size_hint = size,
-                                                .max_size = size,
-                                                .mask = get_attribute_mask() | extra_mask},
-                               nfs::GetAttrArgs{{Attr::kChange}});
+        builder.add_operations(
+            PutFhArgs{directory.bytes},
+            nfs::ReadDirArgs{.cookie = cookie,
+                             .directory_size_hint = size,
+                             .max_size = size,
+                             .mask = get_attribute_mask(core.session) | extra_mask},
+            nfs::GetAttrArgs{{Attr::kChange}});
       },
       [&core](Reply& reply) { return decode_directory(core, reply); }, std::move(callback));
 }
@@ -380,9 +403,9 @@ void read_directory(CoreState& core, const Handle& directory, uint64_t cookie, u
 void create_node(CoreState& core, const Handle& directory, std::string name,
                  const NodeSpecification& specification, const Caller& caller,
                  Callback<Node> callback, std::optional<FenceStamp> stamp) {
-  const auto encoder = [directory, name = std::move(name), specification](
+  const auto encoder = [&core, directory, name = std::move(name), specification](
                            CallBuilder& builder, const MutationToken& token) {
-    const AttributeValues values{{.mode = specification.mode}};
+    const AttributeValues values{core.session, specification.mode, specification.umask};
     builder.add_operations(PutFhArgs{directory.bytes});
     token.add_operation(
         builder, nfs::CreateArgs{.type = nfs::convert_file_type<nfs::FileKind>(specification.type),
@@ -390,7 +413,7 @@ void create_node(CoreState& core, const Handle& directory, std::string name,
                                  .device = {specification.device_major, specification.device_minor},
                                  .name = name,
                                  .attributes = values.get_view()});
-    builder.add_operations(nfs::GetFhArgs{}, make_getattr());
+    builder.add_operations(nfs::GetFhArgs{}, make_getattr(core));
   };
   const auto decoder = [&core](Reply& reply) {
     nfs::CreateResult result;
@@ -399,7 +422,8 @@ void create_node(CoreState& core, const Handle& directory, std::string name,
     return take_node(core, reply);
   };
   const EncodedCredentials credentials = core.session.encode_credentials(caller);
-  const Attributes attributes{.type = specification.type, .mode = specification.mode.value_or(0)};
+  const Attributes attributes{.type = specification.type,
+                              .mode = specification.mode.value_or(0) & ~specification.umask};
   const auto recover = [&core, credentials, attributes](const nfs::FindCallResult& result,
                                                         Callback<Node> done) {
     const Handle handle{std::string{result.created_filehandle}, core.options.group_index};
@@ -436,19 +460,25 @@ void create_link(CoreState& core, const Handle& file, const Handle& directory, s
                                              Callback<Node> done) {
     recover_node(core, {file}, core.session.encode_credentials(caller), std::move(done));
   };
+  const auto ticket = std::make_shared<AttributeTicket>();
   submit_name_change<Node>(
-      core, caller, options, std::nullopt,
-      [file, directory, name = std::move(name)](CallBuilder& builder, const auto& add_change) {
+      core, directory, caller, options, std::nullopt,
+      [&core, file, directory, ticket, name = std::move(name)](CallBuilder& builder,
+                                                               const auto& add_change) {
+        ticket->begin_attempt(core, core.find_file(file.bytes), /*changes_namespace=*/true);
         builder.add_operations(PutFhArgs{file.bytes}, nfs::SaveFhArgs{},
                                PutFhArgs{directory.bytes});
         add_change(nfs::LinkArgs{name});
-        builder.add_operations(nfs::RestoreFhArgs{}, make_getattr());
+        builder.add_operations(nfs::RestoreFhArgs{}, make_getattr(core));
       },
-      [file](Reply& reply) {
+      [&core, file, ticket](Reply& reply) {
         nfs::ChangeInfo change_info;
         reply.skip_results(3);
         reply.take_result(change_info);
         reply.skip_results(1);
+        if (FileState* linked_file = core.find_file(file.bytes)) {
+          ticket->finish_attempt(core, *linked_file, peek_attributes(reply), [] {});
+        }
         return Node{file, take_attributes(reply)};
       },
       [&](SimpleRequest<Node>& request) { request.recover = recover; }, std::move(callback));
@@ -458,13 +488,15 @@ void remove_entry(CoreState& core, const Handle& directory, std::string name, co
                   Callback<void> callback, const NameOptions& options,
                   std::optional<FenceStamp> stamp) {
   submit_name_change<void>(
-      core, caller, options, stamp,
+      core, directory, caller, options, stamp,
       [directory, name = std::move(name)](CallBuilder& builder, const auto& add_change) {
         builder.add_operations(PutFhArgs{directory.bytes});
         add_change(nfs::RemoveArgs{name});
       },
       [](Reply& reply) {
-        reply.skip_results(2);
+        nfs::ChangeInfo change_info;
+        reply.skip_results(1);
+        reply.take_result(change_info);
         return Result<void>{};
       },
       [](SimpleRequest<void>& request) { request.status_after_repeat = Status::kNoEnt; },
@@ -476,7 +508,7 @@ void rename_entry(CoreState& core, const Handle& source_directory, std::string s
                   Callback<void> callback, const NameOptions& options,
                   std::optional<FenceStamp> stamp) {
   submit_name_change<void>(
-      core, caller, options, stamp,
+      core, target_directory, caller, options, stamp,
       [source_directory, source_name = std::move(source_name), target_directory,
        target_name = std::move(target_name)](CallBuilder& builder, const auto& add_change) {
         builder.add_operations(PutFhArgs{source_directory.bytes}, nfs::SaveFhArgs{},
@@ -484,7 +516,10 @@ void rename_entry(CoreState& core, const Handle& source_directory, std::string s
         add_change(nfs::RenameArgs{source_name, target_name});
       },
       [](Reply& reply) {
-        reply.skip_results(4);
+        nfs::ChangeInfo source_change_info;
+        nfs::ChangeInfo target_change_info;
+        reply.skip_results(3);
+        reply.take_result(source_change_info, target_change_info);
         return Result<void>{};
       },
       [](SimpleRequest<void>& /*request*/) {}, std::move(callback));

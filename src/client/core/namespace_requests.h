@@ -40,7 +40,8 @@ void get_attributes(CoreState& core, const Handle& handle, const Caller& caller,
                     Callback<Attributes> callback);
 void get_attributes(CoreState& core, const OpenReference& open, Callback<Attributes> callback);
 void set_attributes(CoreState& core, const Handle& handle, const AttributeChanges& changes,
-                    const Caller& caller, Callback<Attributes> callback);
+                    const Caller& caller, Callback<Attributes> callback,
+                    std::optional<FenceStamp> stamp = {});
 /// The request has the cancellation and the wait of a `parent` call, which `callback` must keep
 /// alive.
 void set_attributes(CoreState& core, const OpenReference& open, const AttributeChanges& changes,

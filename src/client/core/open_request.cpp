@@ -6,10 +6,10 @@
 
 #include <bit>
 
-#include "client/core/attribute_conversion.h"
 #include "client/core/combined_calls.h"
 #include "client/core/file_lifecycle.h"
 #include "client/core/namespace_requests.h"
+#include "client/data/attribute_conversion.h"
 #include "client/data/read_requests.h"
 #include "client/data/uncommitted_writes.h"
 #include "client/delegation/delegation.h"
@@ -32,6 +32,19 @@ using nfs::Status;
 constexpr uint64_t kPrivateOwnerBase = 0xf11e'0000'0000'0000;
 /// How long an open with kNoWait waits for a connection, such as the first one to another group.
 constexpr Duration kConnectionCheckInterval = std::chrono::seconds{2};
+/// How long opens wait for another group to confirm or revoke locks that are past their deadline.
+constexpr Duration kMaxLossReportWait = std::chrono::seconds{2};
+constexpr Duration kLossReportPollInterval = std::chrono::milliseconds{5};
+
+/// Whether another group may be about to report a lost lock, which fences every open file. A group
+/// that is down never answers, so the waits for one deadline share one timeout.
+bool must_await_loss_report(CoreState& core) {
+  if (core.are_other_leases_valid()) return false;
+  SharedState::LossReportWait& wait = core.shared->loss_report_wait;
+  const TimePoint deadline = core.foreign_deadline;
+  if (deadline > wait.lease_deadline) wait = {deadline, core.now + kMaxLossReportWait};
+  return core.now < wait.end_time;
+}
 
 /// Opens a file, then locks and truncates it as the options ask. The truncation is last, because it
 /// cannot be undone. A failure is reported once the other steps are undone.
@@ -85,6 +98,10 @@ class OpenRequest final : public Request {
   bool encode(CallBuilder& builder) override {
     pin_.release();
     end_creation();
+    if (!get_client_error() && must_await_loss_report(core_)) {
+      core_.session.submit_at(shared_from_this(), core_.now + kLossReportPollInterval);
+      return false;
+    }
     if (!begin_creation()) return false;
     if (const std::optional<Error> error = get_client_error()) {
       handle_failure(*error);
@@ -113,7 +130,7 @@ class OpenRequest final : public Request {
         .owner = {core_.session.get_client_id(), owner_name}};
     if (name_count > 0) args.claim = {nfs::ClaimType::kName, location_.components.back()};
     if (creation_token_) {
-      const AttributeValues values{{.mode = options_.mode}};
+      const AttributeValues values{core_.session, options_.mode, options_.umask};
       // The verifier identifies this creation if the call is repeated after a server restart.
       const uint64_t verifier = boost::endian::native_to_big(fixed_call_serial);
       args.create = {options_.creation == Creation::kCreateNew ? nfs::CreateMode::kExclusive41
@@ -123,7 +140,7 @@ class OpenRequest final : public Request {
     } else {
       builder.add_operations(args);
     }
-    builder.add_operations(nfs::GetFhArgs{}, nfs::GetAttrArgs{get_attribute_mask()});
+    builder.add_operations(nfs::GetFhArgs{}, nfs::GetAttrArgs{get_attribute_mask(core_.session)});
     encode_first_lock(builder);
     return true;
   }
@@ -151,11 +168,12 @@ class OpenRequest final : public Request {
                                               result.attributes_set.has(nfs::Attr::kTimeModify));
     // A new file needs no truncation. Another empty one may have been emptied by a change that a
     // crash can still undo.
-    const bool is_created =
-        creation_ || (result.attributes_set.has(nfs::Attr::kMode) && attributes.size == 0);
+    const bool has_set_mode = result.attributes_set.has(nfs::Attr::kMode) ||
+                              result.attributes_set.has(nfs::Attr::kModeUmask);
+    const bool is_created = creation_ || (has_set_mode && attributes.size == 0);
     if (is_created && !options_.first_lock) options_.truncate = false;
-    may_have_effect_ = may_have_effect_ || options_.creation == Creation::kCreateNew ||
-                       result.attributes_set.has(nfs::Attr::kMode);
+    may_have_effect_ =
+        may_have_effect_ || options_.creation == Creation::kCreateNew || has_set_mode;
     // The call may have created the file, so it succeeds if it has not returned and needs no more.
     if (callback_ && is_recorded && cancellation_.error && status == Status::kOk &&
         !options_.first_lock && !options_.truncate && core_.find_file(handle) == nullptr &&

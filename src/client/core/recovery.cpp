@@ -42,7 +42,29 @@ void finish_reclaim(CoreState& core) {
   restore_unstable_writes(core, [&core] { complete_reclaim(core); });
 }
 
-/// Reclaims the opens and delegations of files that share credentials, then their locks.
+LockChangeList list_reclaims(const LockTable& table) {
+  LockChangeList changes;
+  changes.is_reclaim = true;
+  changes.add_locks(table);
+  return changes;
+}
+
+/// `reply` is at the results of `Session::make_reclaim_completion`.
+bool has_completed_reclaim(Reply reply) {
+  nfs::Attributes root;
+  return reply.take_result() && reply.take_result(root) && reply.take_result();
+}
+
+/// Whether `finish_reclaim` would send RECLAIM_COMPLETE at once.
+bool may_complete_reclaim(CoreState& core) {
+  return !get_write_fence(core).has_abandoned_mutation(core, false) &&
+         std::all_of(core.files.begin(), core.files.end(),
+                     [](const auto& entry) { return entry.second->uncommitted.extents.empty(); });
+}
+
+/// Reclaims the opens and delegations of files that share credentials, then their locks. With a
+/// server that has the extensions, each open is followed by its locks if they fit, and the last one
+/// by RECLAIM_COMPLETE, so that most clients need one round trip.
 class ReclaimBatch final : public Request {
  public:
   ReclaimBatch(CoreState& core, std::span<const FileReference> files,
@@ -59,6 +81,7 @@ class ReclaimBatch final : public Request {
     std::erase_if(files_to_lock_,
                   [](const auto& entry) { return entry.file->final_error.has_value(); });
     encoded_count_ = 0;
+    completion_ = nullptr;
     if (!files_to_open_.empty()) {
       encode_opens(builder);
     } else {
@@ -71,7 +94,12 @@ class ReclaimBatch final : public Request {
   void handle_reply(Reply& reply) override {
     FileState* failed_file = files_to_open_.empty() ? decode_locks(reply) : decode_opens(reply);
     if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
-    if (failed_file != nullptr) handle_refusal(*failed_file, reply.get_status());
+    if (failed_file != nullptr) {
+      handle_refusal(*failed_file, reply.get_status());
+    } else if (completion_ && files_to_lock_.empty() && has_completed_reclaim(reply)) {
+      completion_->send_time = send_time;
+      return completion_->handle_reply(reply);
+    }
     core_.session.submit(shared_from_this());
   }
 
@@ -92,7 +120,7 @@ class ReclaimBatch final : public Request {
     // The server has no record of a file that still waited to be opened again after a revocation.
     // Such a file has no locks and no writes, so its refusal says nothing about the other files.
     const bool was_closed_at_server = file.final_deadline.load() != TimePoint::max();
-    if (files_to_open_.empty() || file.final_error ||
+    if (files_to_open_.empty() || files_to_open_.front().get() != &file || file.final_error ||
         (!was_closed_at_server && has_locks_or_writes(core_, file))) {
       return core_.lose_file(file, status);
     }
@@ -103,8 +131,20 @@ class ReclaimBatch final : public Request {
   void encode_opens(CallBuilder& builder) {
     const size_t budget = core_.session.get_operation_budget(kOpenArgumentSize, kOpenResultSize);
     encoded_count_ = std::min(files_to_open_.size(), std::max<size_t>(budget / 2, 1));
+    early_locks_.assign(encoded_count_, {});
+    // The opens count with the size of a lock, and the locks with the size of an open's result.
+    size_t space =
+        core_.session.get_operation_budget(LockChangeList::kArgumentSize, kOpenResultSize);
+    const auto take_space = [&](size_t count) {
+      if (count > space || !core_.session.has_extensions()) return false;
+      space -= count;
+      return true;
+    };
+    const bool has_space = take_space(2 * encoded_count_ + Session::kReclaimCompletionSize);
+    bool has_all_state =
+        has_space && encoded_count_ == files_to_open_.size() && files_to_lock_.empty();
     for (size_t index = 0; index < encoded_count_; ++index) {
-      const FileState& file = *files_to_open_[index];
+      FileState& file = *files_to_open_[index];
       const bool is_delegated = file.delegation.is_active();
       const std::string owner_name = format_open_owner(file.serial);
       builder.add_operations(
@@ -115,6 +155,19 @@ class ReclaimBatch final : public Request {
               .claim = {.type = nfs::ClaimType::kPrevious,
                         .previous_delegation = is_delegated ? nfs::DelegationType::kWrite
                                                             : nfs::DelegationType::kNone}});
+      const LockTable& table = file.locks.take_contents().table;
+      if (is_delegated || table.get_lock_count() == 0) continue;
+      if (!has_space || !take_space(2 * table.get_lock_count())) {
+        has_all_state = false;
+        continue;
+      }
+      LockChangeList& changes = early_locks_[index].emplace(list_reclaims(table));
+      changes.follows_open = true;
+      changes.encode(core_, file, builder, table.get_lock_count());
+    }
+    if (has_all_state && *pending_batch_count_ == 1 && may_complete_reclaim(core_)) {
+      completion_ = core_.session.make_reclaim_completion();
+      completion_->encode(builder);
     }
   }
 
@@ -124,26 +177,33 @@ class ReclaimBatch final : public Request {
       nfs::OpenResult result;
       reply.skip_results(1);
       if (!reply.take_result(result)) return files_to_open_.front().get();
-      restore_open(files_to_open_.front(), result);
+      const FileReference file = std::move(files_to_open_.front());
       files_to_open_.pop_front();
+      const bool is_delegated = restore_open(*file, result);
+      const LockTable& table = file->locks.take_contents().table;
+      if (std::optional<LockChangeList>& changes = early_locks_[index]) {
+        if (!changes->decode(*file, reply)) {
+          changes->follows_open = false;
+          files_to_lock_.push_back({file, std::move(*changes)});
+          return file.get();
+        }
+        core_.statistics.reclaimed_lock_count += changes->get_completed_count();
+      } else if (is_delegated) {
+        core_.statistics.reclaimed_lock_count += table.get_lock_count();
+      } else if (table.get_lock_count() > 0) {
+        files_to_lock_.push_back({file, list_reclaims(table)});
+      }
     }
     return nullptr;
   }
 
-  void restore_open(const FileReference& file, const nfs::OpenResult& result) {
-    file->open_stateid = make_unversioned(result.stateid);
-    file->open_epoch = core_.session.get_epoch();
-    if (!file->final_error) file->final_deadline = TimePoint::max();
-    const LockTable& table = file->locks.take_contents().table;
-    core_.schedule_advance(*file);
-    if (restore_delegation(core_, *file, result.delegation)) {
-      core_.statistics.reclaimed_lock_count += table.get_lock_count();
-      return;
-    }
-    if (table.get_lock_count() == 0) return;
-    FileLocks& entry = files_to_lock_.emplace_back(FileLocks{.file = file});
-    entry.changes.is_reclaim = true;
-    entry.changes.add_locks(table);
+  /// Returns whether the file is delegated.
+  bool restore_open(FileState& file, const nfs::OpenResult& result) {
+    file.open_stateid = make_unversioned(result.stateid);
+    file.open_epoch = core_.session.get_epoch();
+    if (!file.final_error) file.final_deadline = TimePoint::max();
+    core_.schedule_advance(file);
+    return restore_delegation(core_, file, result.delegation);
   }
 
   void encode_locks(CallBuilder& builder) {
@@ -173,27 +233,30 @@ class ReclaimBatch final : public Request {
   std::shared_ptr<size_t> pending_batch_count_;
   std::deque<FileReference> files_to_open_;
   std::deque<FileLocks> files_to_lock_;
-  size_t encoded_count_ = 0;  // Files in the compound in flight.
+  // Of the compound in flight: its files, the locks after each open, and its RECLAIM_COMPLETE.
+  size_t encoded_count_ = 0;
+  std::vector<std::optional<LockChangeList>> early_locks_;
+  std::shared_ptr<Request> completion_;
 };
 
-void forget_file_state(CoreState& core, FileState& file) {
-  forget_delegation_requests(file);
-  // A file with ranges is in use, so its next lock asks for them again.
-  if (file.locks.get_delegated_bytes().has_ranges()) file.ranges.last_use_time = core.now;
-  forget_ranges(file);
-  // Reads may have cached the effect of an unanswered change, such as the hole before a write. The
-  // restart may have undone that change, and its repeat can fail.
-  if (file.locks.take_contents().change_count > 0) discard_cache(file);
+void erase_file_state(CoreState& core, FileState& file) {
+  erase_delegation_requests(file);
+  if (file.locks.get_delegated_bytes().has_ranges()) {
+    file.ranges.last_use_time = core.now;
+    file.ranges.are_lost = true;
+  }
+  erase_ranges(file);
+  if (file.locks.take_contents().change_count > 0) discard_unconfirmed_effects(file);
   for (auto& [owner, state] : file.owners) state.stateid.reset();
   resend_uncommitted_writes(core, file);
 }
 
 }  // namespace
 
-void forget_server_state(CoreState& core) {
+void erase_server_state(CoreState& core) {
   core.unknown_delegations.clear();
   core.server_supports_want_delegation = true;
-  for (const auto& [handle, file] : core.files) forget_file_state(core, *file);
+  for (const auto& [handle, file] : core.files) erase_file_state(core, *file);
 }
 
 void start_reclaim(CoreState& core) {

@@ -5,7 +5,7 @@
 namespace rangefs::client {
 
 /// Drops what does not survive a restart of the server.
-void forget_server_state(CoreState& core);
+void erase_server_state(CoreState& core);
 
 /// Reclaims the client's state from a restarted server (RFC 8881 section 8.4.2).
 void start_reclaim(CoreState& core);

@@ -49,7 +49,7 @@ class ReopenRequest final : public Request {
     }
     file_->open_stateid = make_unversioned(result.stateid);
     file_->open_epoch = epoch_;
-    core_.session.note_unrecorded_changes();
+    core_.session.record_unrecorded_changes();
     accept_delegation(core_, file_->handle, result.delegation, reply);
     if (file_->final_error) {
       close_at_server(core_, file_, nullptr);
@@ -71,7 +71,7 @@ class ReopenRequest final : public Request {
     if (reply.get_status() == nfs::Status::kOk) {
       file_->open_stateid = make_unversioned(result.stateid);
       file_->read_open_epoch = epoch_;
-      core_.session.note_unrecorded_changes();
+      core_.session.record_unrecorded_changes();
       accept_delegation(core_, file_->handle, result.delegation, reply);
       if (file_->final_error) close_at_server(core_, file_, nullptr);
       submit_deferred_requests(core_);

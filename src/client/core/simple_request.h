@@ -24,6 +24,9 @@ class SimpleRequest final : public Request {
   /// file's state is lost.
   void bind_to_file(FileState& file) { pin_ = FilePin{core_, file.shared_from_this()}; }
 
+  /// The same for a second file, which the request reads.
+  void bind_to_source(FileState& file) { source_pin_ = FilePin{core_, file.shared_from_this()}; }
+
   void set_interruption(RequestId id, Timeout timeout) {
     interruption_.arm(core_, id, timeout,
                       [self = share(this)](const Error& error) { self->handle_failure(error); });
@@ -35,7 +38,11 @@ class SimpleRequest final : public Request {
     if (pin_.get() != nullptr && pin_->final_error && requires_open) {
       handle_failure(*pin_->final_error);
     }
+    if (source_pin_.get() != nullptr && source_pin_->final_error)
+      handle_failure(*source_pin_->final_error);
     if (!callback_ || defer_during_recovery(core_, pin_.get(), *this)) return false;
+    if (source_pin_.get() != nullptr && defer_during_recovery(core_, source_pin_.get(), *this))
+      return false;
     if (may_send && !may_send()) {
       handle_failure({.code = ErrorCode::kCancelled});
       return false;
@@ -83,6 +90,7 @@ class SimpleRequest final : public Request {
   void finish(Result<T> result) {
     interruption_.disarm(core_);
     pin_.release();
+    source_pin_.release();
     complete_once(callback_, std::move(result));
   }
 
@@ -91,8 +99,21 @@ class SimpleRequest final : public Request {
   Decoder decoder_;
   Callback<T> callback_;
   FilePin pin_;
+  FilePin source_pin_;
   Interruption interruption_;
 };
+
+/// For a request of NFSv4.2: a server without it gives EOPNOTSUPP.
+template <typename T>
+Callback<T> convert_version_errors(Callback<T> callback) {
+  return [callback = std::move(callback)](Result<T> result) {
+    const auto status = static_cast<nfs::Status>(result ? 0 : result.error().nfs_status);
+    if (status == nfs::Status::kMinorVersMismatch || status == nfs::Status::kOpIllegal) {
+      result.error().system_errno = EOPNOTSUPP;
+    }
+    callback(std::move(result));
+  };
+}
 
 /// Submits a SimpleRequest that changes nothing, and returns it, so that the caller can configure
 /// it further.

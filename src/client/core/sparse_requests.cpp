@@ -8,17 +8,6 @@ namespace rangefs::client {
 namespace {
 
 template <typename T>
-Callback<T> convert_version_errors(Callback<T> callback) {
-  return [callback = std::move(callback)](Result<T> result) {
-    const auto status = static_cast<nfs::Status>(result ? 0 : result.error().nfs_status);
-    if (status == nfs::Status::kMinorVersMismatch || status == nfs::Status::kOpIllegal) {
-      result.error().system_errno = EOPNOTSUPP;
-    }
-    callback(std::move(result));
-  };
-}
-
-template <typename T>
 void configure_request(SimpleRequest<T>& request, FileState& file) {
   request.minor_version = 2;
   request.requires_open = true;

@@ -137,6 +137,8 @@ ReadAhead::Fetch* find_fetch(FileState& file, uint64_t offset) {
 void store_read_result(CoreState& core, FileState& file, PendingIo& io, uint64_t offset,
                        const nfs::ReadResult& result, AccessPattern pattern) {
   if (!result.data.empty() && may_cache_bytes(core, file, offset, result.data.size())) {
+    file.locks.visit_contents(
+        [](auto& contents) { return contents.has_read_during_change = true; });
     file.cache.store_read(io, std::as_bytes(std::span{result.data}), pattern);
   }
   if (result.is_end_of_file && core.may_cache(file)) {

@@ -119,7 +119,7 @@ void read_file(CoreState& core, const OpenReference& open, uint64_t offset,
       detector.is_scan(offset) ||
       (offset == 0 && detector.get_run_size() == 0 && size < open->node.attributes.size &&
        open->node.attributes.size <= kMaxSmallFileSize);
-  detector.note_read(offset, size);
+  detector.record_read(offset, size);
   if (try_read_leased_record(core, *open->file, offset, buffer)) return callback(size);
   continue_read(core,
                 {{.open = open, .offset = offset, .size = size},
@@ -151,7 +151,7 @@ std::optional<size_t> read_in_fast_path(OpenInstance& open, const LocalLocks::Co
   const std::optional<size_t> size = file.cache.read_data(
       offset, buffer, is_sequential ? AccessPattern::kScan : AccessPattern::kRandom);
   if (!size) return std::nullopt;
-  detector.note_read(offset, buffer.size());
+  detector.record_read(offset, buffer.size());
   file.locks.count_cached_read();
   return size;
 }

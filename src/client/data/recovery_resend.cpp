@@ -56,7 +56,7 @@ class ResendRequest final : public Request {
     }
     for (const Range range : ranges_) {
       if (nfs::WriteResult result; reply.take_result(result)) {
-        forget_writes(core_, file, {range.offset, result.count});
+        erase_writes(core_, file, {range.offset, result.count});
       }
     }
     if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());

@@ -51,10 +51,10 @@ void TransferStream::handle_failure(const Error& error) {
 }
 
 void TransferStream::encode_piggyback(CallBuilder& builder, LockKind access) {
-  constexpr uint32_t kMaxCarrierSize = 64 << 10;
+  constexpr uint32_t kMaxPiggybackRequestSize = 64 << 10;
   const uint64_t offset = transfer_.offset + position_;
   // Outside the client's delegated bytes, the chunk may wait for a recall.
-  if (attempt_size_ > kMaxCarrierSize ||
+  if (attempt_size_ > kMaxPiggybackRequestSize ||
       !file_.locks.get_delegated_bytes().may_grant({offset, offset + attempt_size_ - 1}, access)) {
     return;
   }

@@ -44,7 +44,7 @@ void erase_range(CoreState& core, UncommittedWrites& state, uint64_t offset, uin
   }
 }
 
-void note_verifier(UncommittedWrites& state, const nfs::Verifier& verifier) {
+void record_verifier(UncommittedWrites& state, const nfs::Verifier& verifier) {
   if (state.verifier && state.verifier != verifier) state.has_verifier_changed = true;
   state.verifier = verifier;
 }
@@ -154,7 +154,7 @@ class CommitRequest final : public Request {
       if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
       return handle_failure(handle_file_status(core_, *file_, reply.get_status()));
     }
-    note_verifier(state_, result.verifier);
+    record_verifier(state_, result.verifier);
     if (resent_size_ > 0) {
       if (result.count == 0 || result.count > resent_size_)
         return handle_failure(make_errno_error(EIO));
@@ -258,7 +258,7 @@ void record_write(CoreState& core, FileState& file, uint64_t offset, std::string
   erase_range(core, state, offset, offset + data.size());
   if (result.committed != nfs::Stability::kUnstable) return;
   if (data.empty()) return;  // Its extent would take the key of the next one that ends at `offset`.
-  note_verifier(state, result.verifier);
+  record_verifier(state, result.verifier);
   nfs::Attributes attributes;
   if (!core.session.has_extensions() || !remaining_results.take_result(attributes)) {
     state.is_version_known = false;
@@ -276,7 +276,7 @@ void confirm_writes(CoreState& core, FileState& file, uint64_t last_serial) {
   core.schedule_advance(file);
 }
 
-void forget_writes(CoreState& core, FileState& file, Range range) {
+void erase_writes(CoreState& core, FileState& file, Range range) {
   erase_range(core, file.uncommitted, range.offset, range.offset + range.length);
 }
 

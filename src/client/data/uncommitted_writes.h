@@ -28,7 +28,7 @@ void record_write(CoreState& core, FileState& file, uint64_t offset, std::string
 void confirm_writes(CoreState& core, FileState& file, uint64_t last_serial);
 
 /// Forgets the copy of `range`, which a resend has made stable.
-void forget_writes(CoreState& core, FileState& file, Range range);
+void erase_writes(CoreState& core, FileState& file, Range range);
 
 /// Starts a COMMIT, unless one is pending or nothing is uncommitted.
 void start_commit(CoreState& core, FileState& file);

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "client/data/attribute_conversion.h"
+#include "client/data/attribute_ticket.h"
 #include "client/data/transfer.h"
 #include "client/data/uncommitted_writes.h"
 #include "client/fencing/mutation.h"
@@ -63,6 +65,10 @@ class WriteStream final : public TransferStream {
 
   void encode_chunk(CallBuilder& builder, size_t position, uint32_t size) override {
     const uint64_t offset = call_->offset + position;
+    // A program that examines a file and then extends it tends to examine it again.
+    const auto* cached = file_.cache.get_attributes();
+    const bool is_extension =
+        cached != nullptr && offset + size > cached->attributes.size && core_.may_cache(file_);
     if (!std::exchange(call_->is_changing, true))
       file_.cache.begin_change({call_->offset, call_->size});
     attempt_ = begin_write_attempt(core_, file_, get_chunk_range(), call_->stability);
@@ -74,12 +80,18 @@ class WriteStream final : public TransferStream {
         builder, nfs::WriteArgs{file_.open_stateid, offset, convert_stability(*attempt_),
                                 view_data(call_->data.subspan(position, size))});
     encode_write_version(core_, *attempt_, builder);
-    if (attempt_ == Stability::kStable) encode_piggyback(builder, LockKind::kExclusive);
+    attribute_ticket_.reset();
+    if (attempt_ != Stability::kStable) return;
+    if (!is_extension) return encode_piggyback(builder, LockKind::kExclusive);
+    attribute_ticket_.emplace().begin_attempt(core_, &file_, /*changes_namespace=*/false);
+    builder.add_operations(nfs::GetAttrArgs{get_attribute_mask(core_.session)});
   }
 
   std::optional<size_t> decode_chunk(Reply& reply, size_t position, uint32_t size) override {
     nfs::WriteResult result;
     if (!reply.take_result(result) || result.count == 0 || result.count > size) return std::nullopt;
+    const auto attributes = attribute_ticket_ ? peek_attributes(reply) : std::nullopt;
+    if (reply.get_status() != nfs::Status::kOk) return std::nullopt;
     const uint64_t offset = call_->offset + position;
     const auto data = call_->data.subspan(position, result.count);
     record_write(core_, file_, offset, view_data(data), result, reply);
@@ -87,7 +99,9 @@ class WriteStream final : public TransferStream {
       confirm_writes(core_, file_, earlier_serial_);
     }
     if (!may_cache_bytes(core_, file_, offset, data.size())) io_.unlink();
-    file_.cache.store_write(io_, offset, data);
+    const auto store_write = [&] { file_.cache.store_write(io_, offset, data); };
+    attribute_ticket_ ? attribute_ticket_->finish_attempt(core_, file_, attributes, store_write)
+                      : store_write();
     return result.count;
   }
 
@@ -107,8 +121,9 @@ class WriteStream final : public TransferStream {
 
   std::shared_ptr<WriteCall> call_;
   PendingIo io_;
-  std::optional<Stability> attempt_;  // Set while a WRITE is in flight.
-  uint64_t earlier_serial_ = 0;       // Of the last write that was acknowledged before it was sent.
+  std::optional<AttributeTicket> attribute_ticket_;  // Set if a GETATTR follows the WRITE.
+  std::optional<Stability> attempt_;                 // Set while a WRITE is in flight.
+  uint64_t earlier_serial_ = 0;  // Of the last write that was acknowledged before it was sent.
 };
 
 /// An unanswered APPEND is repeated only if the server has no record of it. An acknowledged
@@ -242,7 +257,7 @@ class AppendRequest final : public Request {
 
 /// Asks for ranges on behalf of a series of unstable writes, which would otherwise each cost a
 /// sync.
-void note_unstable_write(CoreState& core, FileState& file, LockRange range) {
+void record_unstable_write(CoreState& core, FileState& file, LockRange range) {
   RangeState& state = file.ranges;
   ++state.unstable_write_count;
   if (file.locks.get_delegated_bytes().may_grant(range, LockKind::kExclusive) ||
@@ -266,7 +281,7 @@ void write_file(CoreState& core, const OpenReference& open, uint64_t offset,
       return done(tl::make_unexpected(
           make_errno_error(EFBIG, fmt::format("write offset={} size={}", offset, data.size()))));
     }
-    if (stability == Stability::kUnstable) note_unstable_write(core, *open->file, range);
+    if (stability == Stability::kUnstable) record_unstable_write(core, *open->file, range);
     start_transfer<WriteStream>(core,
                                 WriteCall{{.open = open, .offset = offset, .size = data.size()},
                                           token,

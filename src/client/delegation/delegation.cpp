@@ -282,7 +282,7 @@ void mark_recalled(CoreState& core, FileState& file) {
 }
 
 void enable_delegation_requests(FileState& file, bool includes_file) {
-  file.ranges.is_wanted = true;
+  file.ranges.is_requested = true;
   if (includes_file) file.delegation.mark_wanted();
 }
 
@@ -307,7 +307,7 @@ void drop_authority(FileState& file) {
   file.delegation.end_delegation();
 }
 
-void forget_delegation_requests(FileState& file) {
+void erase_delegation_requests(FileState& file) {
   // Once DELEGRETURN may have been executed, another client may hold locks that it will reclaim.
   if (!file.delegation.is_active()) file.delegation.end_delegation();
   file.delegation.set_busy(false);

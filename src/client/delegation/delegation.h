@@ -45,7 +45,7 @@ void suspend_authority(FileState& file);
 void drop_authority(FileState& file);
 
 /// The server has restarted. Only an active delegation remains, to be reclaimed.
-void forget_delegation_requests(FileState& file);
+void erase_delegation_requests(FileState& file);
 /// Handles the result of a reclaim. Returns true if the file has its delegation again.
 bool restore_delegation(CoreState& core, FileState& file, const nfs::OpenDelegation& delegation);
 

@@ -63,7 +63,7 @@ void prepare_handoff(CoreState& core, FileState& file, const nfs::CallbackHandOv
   file.delegation.await_confirmation(std::move(handoff));
   publish_delegation(file);
   file.locks.take_contents().delegated = std::move(kept);
-  for (const auto [first, last] : args.ranges) note_visited_record(core, file, {first, last});
+  for (const auto [first, last] : args.ranges) record_visited_record(core, file, {first, last});
   schedule_idle_check(core, file);
   core.schedule_advance(file);
   // Another client waits for one of the locks, whose LOCKU will need its stateid.

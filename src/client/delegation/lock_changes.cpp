@@ -64,6 +64,7 @@ bool LockChangeList::encode(CoreState& core, FileState& file, CallBuilder& build
   if (max_count == 0) max_count = core.session.get_operation_budget(kArgumentSize, kResultSize);
   encoded_indexes_.clear();
   std::optional<OwnerId> current_owner;  // Whose lock stateid is the current stateid.
+  if (must_save_open()) builder.add_operations(nfs::SaveFhArgs{});
   for (end_index_ = next_index_;
        end_index_ < changes_.size() && encoded_indexes_.size() < max_count; ++end_index_) {
     const auto& [owner, range, action] = changes_[end_index_];
@@ -77,9 +78,14 @@ bool LockChangeList::encode(CoreState& core, FileState& file, CallBuilder& build
       if (is_blocking) {
         type = is_shared ? nfs::LockType::kBlockingRead : nfs::LockType::kBlockingWrite;
       }
-      const nfs::Locker locker{.is_new_owner = !stateid,
-                               .stateid = stateid.value_or(file.open_stateid),
-                               .owner = {core.session.get_client_id(), state.name}};
+      // RFC 8881 section 16.2.3.1.2: this also restores the current stateid.
+      if (follows_open && current_owner.value_or(owner) != owner) {
+        builder.add_operations(nfs::RestoreFhArgs{});
+      }
+      const nfs::Locker locker{
+          .is_new_owner = !stateid,
+          .stateid = stateid.value_or(follows_open ? nfs::kCurrentStateid : file.open_stateid),
+          .owner = {core.session.get_client_id(), state.name}};
       builder.add_operations(
           nfs::LockArgs{type, is_reclaim, range.first, range.get_length(), locker});
     } else if (!stateid) {
@@ -102,9 +108,12 @@ bool LockChangeList::encode(CoreState& core, FileState& file, CallBuilder& build
 }
 
 bool LockChangeList::decode(FileState& file, Reply& reply) {
+  if (must_save_open() && !reply.skip_results(1)) return false;
   for (const size_t index : encoded_indexes_) {
-    next_index_ = index;
     const LockChange& change = changes_[index];
+    const bool restores_open = follows_open && changes_[next_index_].owner != change.owner;
+    next_index_ = index;
+    if (restores_open && !reply.skip_results(1)) return false;
     std::optional<nfs::Stateid> new_stateid;
     if (change.action == LockAction::kFreeStateid) {
       if (!reply.take_result()) return false;

@@ -50,8 +50,15 @@ class LockChangeList {
 
   bool is_reclaim = false;
   bool is_blocking = false;
+  /// The changes are locks of owners without a stateid, and follow their OPEN in its compound. That
+  /// takes up to one more operation for each owner.
+  bool follows_open = false;
 
  private:
+  [[nodiscard]] bool must_save_open() const {
+    return follows_open && !is_complete() && changes_[next_index_].owner != changes_.back().owner;
+  }
+
   absl::InlinedVector<LockChange, 2> changes_;
   absl::InlinedVector<size_t, 2> encoded_indexes_;
   size_t next_index_ = 0;

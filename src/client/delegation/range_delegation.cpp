@@ -151,7 +151,7 @@ bool request_ranges(CoreState& core, FileState& file, LockRange range, LockKind 
 
 }  // namespace
 
-void note_visited_record(CoreState& core, FileState& file, LockRange record) {
+void record_visited_record(CoreState& core, FileState& file, LockRange record) {
   if (!should_prefetch(core, file, record, false)) return;
   std::vector<LockRange>& records = file.ranges.visited_records;
   std::erase(records, record);
@@ -171,7 +171,7 @@ void note_visited_record(CoreState& core, FileState& file, LockRange record) {
 }
 
 bool may_request_ranges(const CoreState& core, const FileState& file) {
-  return file.ranges.is_wanted && !core.shared->is_suspended && core.session.has_extensions() &&
+  return file.ranges.is_requested && !core.shared->is_suspended && core.session.has_extensions() &&
          !file.delegation.is_held() && !is_range_change_pending(file) &&
          file.submitted_lock_operations.empty() && file.open_count > 0 &&
          file.open_epoch == core.session.get_epoch();
@@ -218,7 +218,7 @@ nfs::CallbackRecallRangeResult recall_ranges(CoreState& core,
       needs_request = true;
     }
     give_up_range(*file, range);
-    note_visited_record(core, *file, {first, last});
+    record_visited_record(core, *file, {first, last});
   }
   if (!needs_request) result.returned = encode_ranges(std::exchange(state.recalled, {}));
   return result;
@@ -226,8 +226,15 @@ nfs::CallbackRecallRangeResult recall_ranges(CoreState& core,
 
 void advance_ranges(CoreState& core, FileState& file) {
   // The server delegates the file only to a client without ranges, so any recall is obsolete.
-  if (has_file_delegation(file)) return forget_ranges(file);
+  if (has_file_delegation(file)) return erase_ranges(file);
   RangeState& state = file.ranges;
+  // For all files at once. Otherwise a program would wait for one round trip in each.
+  if (file.open_epoch == core.session.get_epoch() && std::exchange(state.are_lost, false)) {
+    const std::optional<LockKind> kind = select_kept_kind(core, file);
+    if (kind && may_request_all_ranges(core, file)) {
+      core.session.submit(std::make_shared<GrantRequest>(core, file, std::nullopt, *kind, false));
+    }
+  }
   if (const auto range = std::exchange(state.missed_write, std::nullopt)) {
     request_ranges(core, file, *range, LockKind::kExclusive);
   }
@@ -240,7 +247,7 @@ void advance_ranges(CoreState& core, FileState& file) {
   std::make_shared<RangeReturnRequest>(core, file)->submit_when_writes_stable();
 }
 
-void forget_ranges(FileState& file) {
+void erase_ranges(FileState& file) {
   if (file.locks.get_delegated_bytes().has_ranges())
     file.locks.take_contents().delegated.remove_range({});
   file.ranges.recalled.clear();

@@ -28,7 +28,7 @@ bool request_ranges_for_lock(CoreState& core, FileState& file, LockRange range, 
 
 /// If the recalled `record` is cached, arranges to get it back, with its new data, in the compound
 /// of a later read or write.
-void note_visited_record(CoreState& core, FileState& file, LockRange record);
+void record_visited_record(CoreState& core, FileState& file, LockRange record);
 
 /// Handles CB_RECALL_RANGE. Idempotent.
 nfs::CallbackRecallRangeResult recall_ranges(CoreState& core,
@@ -38,6 +38,6 @@ nfs::CallbackRecallRangeResult recall_ranges(CoreState& core,
 void advance_ranges(CoreState& core, FileState& file);
 
 /// Ranges do not survive a restart of the server: their locks are reclaimed as server locks.
-void forget_ranges(FileState& file);
+void erase_ranges(FileState& file);
 
 }  // namespace rangefs::client

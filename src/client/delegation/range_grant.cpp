@@ -35,7 +35,7 @@ void schedule_idle_check(CoreState& core, FileState& file) {
 
 std::optional<LockKind> select_kept_kind(const CoreState& core, FileState& file) {
   const LocalLocks::Contents& contents = file.locks.take_contents();
-  if (!file.ranges.is_wanted || core.shared->is_suspended || file.open_count == 0 ||
+  if (!file.ranges.is_requested || core.shared->is_suspended || file.open_count == 0 ||
       contents.table.get_lock_count() > kMaxCheapTransferLockCount ||
       file.ranges.credit.get_balance(get_use_count(file)) < 0) {
     return std::nullopt;
@@ -61,13 +61,14 @@ bool should_return_ranges(FileState& file) {
 }
 
 void encode_range_request(CoreState& core, FileState& file, LockKind kind, CallBuilder& builder) {
-  builder.add_operations(nfs::RangeGetArgs{
-      .open_stateid = file.open_stateid,
-      .sequence = core.next_serial++,
-      .is_exclusive =
-          kind == LockKind::kExclusive || file.locks.get_delegated_bytes().has_exclusive_range(),
-      .wants_file = file.delegation.is_wanted(),
-      .max_foreign_access_count = file.ranges.credit.get_affordable_count(get_use_count(file))});
+  builder.add_operations(
+      nfs::RangeGetArgs{.open_stateid = file.open_stateid,
+                        .sequence = core.next_serial++,
+                        .is_exclusive = kind == LockKind::kExclusive ||
+                                        file.locks.get_delegated_bytes().has_exclusive_range(),
+                        .requests_file_delegation = file.delegation.is_requested(),
+                        .max_foreign_access_count =
+                            file.ranges.credit.get_max_foreign_access_count(get_use_count(file))});
 }
 
 void handle_failed_grant(CoreState& core, FileState& file, nfs::Status status,
@@ -107,7 +108,7 @@ bool apply_range_grant(CoreState& core, FileState& file, Reply& reply, bool may_
   // A request that brings nothing is a wasted round trip too.
   state.credit.settle(get_use_count(file),
                       result.foreign_access_count + (delegated.has_ranges() ? 0 : 1));
-  if (should_return_ranges(file) || !state.is_wanted) return_all_ranges(core, file);
+  if (should_return_ranges(file) || !state.is_requested) return_all_ranges(core, file);
   schedule_idle_check(core, file);
   if (result.retry_milliseconds > 0) {
     state.next_request_time = core.now + std::chrono::milliseconds{result.retry_milliseconds};

@@ -39,4 +39,10 @@ void discard_cache(FileState& file) {
   file.cache.clear();
 }
 
+void discard_unconfirmed_effects(FileState& file) {
+  if (file.locks.take_contents().has_read_during_change) return discard_cache(file);
+  ++file.delegation_serial;
+  file.cache.invalidate_attributes();
+}
+
 }  // namespace rangefs::client

@@ -22,4 +22,8 @@ void apply_changes(const CoreState& core, FileState& file, Reply& reply,
 /// For new authority that comes without a list of changes.
 void discard_cache(FileState& file);
 
+/// For a file whose unanswered change a restart may have undone. Its repeat can fail, and reads may
+/// have cached its effect, such as the hole before a write.
+void discard_unconfirmed_effects(FileState& file);
+
 }  // namespace rangefs::client

@@ -71,7 +71,7 @@ class WindowRequest final : public DelegationRequest {
     }
     file_->scans.has_other_writer = result.has_other_writer;
     apply_extents(core_, *file_, reply, result.extents);
-    if (!file_->ranges.is_wanted || core_.shared->is_suspended) return_all_ranges(core_, *file_);
+    if (!file_->ranges.is_requested || core_.shared->is_suspended) return_all_ranges(core_, *file_);
     schedule_idle_check(core_, *file_);
     ++core_.statistics.range_grant_count;
     if (may_store_data) store_data(reply);
@@ -202,7 +202,7 @@ ScanAction advance_scan(CoreState& core, const OpenInstance& open, const HeldLoc
   FileState& file = *open.file;
   const LockRange record = lock.range;
   if (lock.kind != LockKind::kShared || record.last >= kMaxFileOffset - nfs::kMaxWindowSize ||
-      record.get_length() > nfs::kMaxWindowSize / 2 || !file.ranges.is_wanted ||
+      record.get_length() > nfs::kMaxWindowSize / 2 || !file.ranges.is_requested ||
       !core.session.has_extensions() || file.locks.get_delegated_bytes().has_exclusive_range()) {
     return ScanAction::kNone;
   }

@@ -29,7 +29,7 @@ class UpgradeRequest final : public DelegationRequest {
     const std::optional<nfs::Stateid> recalled = file_->delegation.end_upgrade();
     if (stateid) {
       apply_changes(core_, *file_, reply, file_->locks.get_delegated_bytes());
-      forget_ranges(*file_);
+      erase_ranges(*file_);
       file_->owners.clear();
       file_->delegation.accept_grant(make_unversioned(*stateid));
       file_->delegation.mark_active();

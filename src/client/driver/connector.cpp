@@ -5,9 +5,7 @@
 #include <random>
 #include <set>
 
-#include "client/driver/mount_key_store.h"
 #include "net/socket.h"
-#include "wire/rpc.h"
 
 namespace rangefs::client {
 namespace {
@@ -65,118 +63,73 @@ class PendingHandshakes {
   std::map<std::string, std::pair<PendingConnection, TimePoint>> entries_;
 };
 
-std::optional<MountKeyStore> mount_key_store;
-
-/// Returns nothing if the server rejects the procedure. That still shows that it runs, whereas the
-/// kernel of a paused server accepts connections too. With `keys`, starts TLS, and fails unless the
-/// server has one of the trusted keys.
-NetResult<std::optional<MemberList>> request_member_list(Stream& stream, const MountKeys* keys,
-                                                         TimePoint deadline) {
-  XdrWriter writer;
-  begin_record(writer, 0, MessageType::kCall);
-  writer(CallHeader{.procedure = kListMembersProcedure});
-  if (keys != nullptr) writer(keys->own_key.get_public_key());
-  if (auto sent = stream.write_all(finish_record(writer), deadline); !sent) {
-    return tl::make_unexpected(sent.error());
-  }
-  RecordAssembler assembler;
-  std::array<char, 512> buffer{};
-  while (true) {
-    const NetResult<size_t> size = stream.read_some(buffer, deadline);
-    if (!size) return tl::make_unexpected(size.error());
-    std::string_view input{buffer.data(), *size};
-    std::string_view record;
-    const auto outcome = assembler.take_record(input, record);
-    if (outcome == RecordAssembler::Outcome::kRecord) {
-      MessagePrefix prefix;
-      ReplyHeader header;
-      MemberList list;
-      if (keys != nullptr) {
-        std::string_view server_key;
-        // A group learns of a new mount's key, and the mount of a new group's, with a delay.
-        if (!XdrReader{record}(prefix, header, server_key) ||
-            header.verifier.body != kStartTlsVerifier || !keys->trusts_server(server_key)) {
-          return make_net_error(EACCES,
-                                "the server has no mount key of this cluster, or "
-                                "does not know this mount's");
-        }
-        return keys->own_key.create_context(TlsRole::kClient, server_key)
-            .and_then(
-                [&](const TlsContext& context) { return stream.start_tls(context, {}, deadline); })
-            .and_then([&] { return request_member_list(stream, nullptr, deadline); });
-      }
-      const bool has_list = XdrReader{record}(prefix, header, list) && header.is_success();
-      return has_list ? std::optional{std::move(list)} : std::nullopt;
-    }
-    if (outcome == RecordAssembler::Outcome::kTooLarge) {
-      return make_net_error(EPROTO, "the peer is not an NFS server");
-    }
-  }
-}
-
 }  // namespace
-
-void set_mount_key_path(std::string path) {
-  if (!path.empty()) mount_key_store.emplace(std::move(path));
-}
 
 Connector::Connector(std::vector<Endpoint> endpoints, std::optional<TlsSettings> tls)
     : tls_(std::move(tls)), addresses_(std::move(endpoints)) {}
 
-NetResult<Stream> Connector::open_stream(const Endpoint& endpoint, NetResult<UniqueFd> socket,
-                                         TimePoint deadline) {
+NetResult<ServerStream> Connector::open_stream(const Endpoint& endpoint, NetResult<UniqueFd> socket,
+                                               TimePoint deadline) {
   if (!socket) return tl::make_unexpected(socket.error());
-  Stream stream{std::move(*socket)};
-  NetResult<void> result;
-  if (tls_ && !endpoint.is_unix()) {
-    // A renewal replaces several files, so they may not fit together at this moment.
-    if (auto renewed = tls_->context.reload_files()) tls_->context = std::move(*renewed);
-    result = stream.start_rpc_tls(
-        tls_->context, tls_->server_name.empty() ? endpoint.host : tls_->server_name, deadline);
-  }
-  if (result) result = check_server(endpoint, stream, deadline);
-  if (result) return stream;
-  // A reset leaves no TIME_WAIT state, in which a host's polling clients could use up its ports.
-  constexpr linger kResetOnClose{.l_onoff = 1};
-  setsockopt(stream.get_descriptor(), SOL_SOCKET, SO_LINGER, &kResetOnClose, sizeof(kResetOnClose));
-  return make_net_error(result.error().error_number,
-                        fmt::format("{}: {}", format_endpoint(endpoint), result.error().message));
-}
-
-NetResult<void> Connector::check_server(const Endpoint& endpoint, Stream& stream,
-                                        TimePoint deadline) {
-  const auto keys = mount_key_store ? mount_key_store->load_keys() : std::nullopt;
-  // Otherwise the permissions of the socket, or a certificate, identify the server.
-  const bool needs_keys = mount_key_store && !endpoint.is_unix() && !tls_;
-  if (needs_keys && !keys) return make_net_error(EACCES, "the file of mount_key has no key");
-  const auto answer = request_member_list(stream, needs_keys ? &*keys : nullptr, deadline);
-  if (!answer) return tl::make_unexpected(answer.error());
-  const MemberList* list = *answer ? &**answer : nullptr;
+  NetResult<ServerStream> server = greet_server(endpoint, std::move(*socket), tls_, deadline);
+  if (!server) return server;
+  const MemberList* list = server->members ? &*server->members : nullptr;
   const std::lock_guard lock{mutex_};
-  if (!addresses_.record_answer(endpoint, list, keys.has_value())) {
-    return make_net_error(ECONNREFUSED, "the server is not a member of this replica group");
-  }
-  if (list != nullptr && !list->is_serving) {
-    return make_net_error(ECONNREFUSED, "the server is not the primary of its replica group");
-  }
-  is_server_group_member_ = list != nullptr;
-  return {};
+  const bool is_member = addresses_.record_answer(endpoint, list, server->has_mount_key);
+  if (is_member && (list == nullptr || list->is_serving)) return server;
+  reset_at_close(server->stream);
+  return make_net_error(ECONNREFUSED,
+                        fmt::format("{}: the server is not {}", format_endpoint(endpoint),
+                                    is_member ? "the primary of its replica group"
+                                              : "a member of this replica group"));
 }
 
 // The mount on a member's host also learns that member's TCP address. Only the Unix socket gives it
 // a local user's identity and an event loop of its own.
-Stream Connector::prefer_unix_socket(const Endpoint& endpoint, Stream stream) {
-  const std::vector<Endpoint> configured = get_endpoints();
+std::optional<size_t> Connector::find_preferred_socket(const Endpoint& endpoint) const {
+  const std::vector<Endpoint>& configured = addresses_.get_configured();
   const auto local = std::ranges::find_if(configured, &Endpoint::is_unix);
-  if (local == configured.end() || std::ranges::count(configured, endpoint) > 0) return stream;
-  NetResult<Stream> local_stream = open_stream(*local, connect_to(*local, kMinAttemptTimeout),
-                                               BootClock::now() + kMinAttemptTimeout);
-  return std::move(local_stream ? *local_stream : stream);
+  if (local == configured.end() || std::ranges::count(configured, endpoint) > 0) return {};
+  return local - configured.begin();
 }
 
-Result<Stream> Connector::connect(TimePoint deadline, bool has_state,
-                                  const std::function<void(const std::string&)>& on_protocol_error,
-                                  const std::function<void()>& on_long_outage) {
+ServerStream Connector::prefer_unix_socket(ServerStream server) {
+  std::unique_lock lock{mutex_};
+  const std::optional<size_t> index = find_preferred_socket(server.endpoint);
+  if (!index) return server;
+  const Endpoint local = addresses_.get_configured()[*index];
+  lock.unlock();
+  NetResult<ServerStream> local_server = open_stream(local, connect_to(local, kMinAttemptTimeout),
+                                                     BootClock::now() + kMinAttemptTimeout);
+  return std::move(local_server ? *local_server : server);
+}
+
+bool Connector::adopt_server(const ServerStream& server) {
+  const std::lock_guard lock{mutex_};
+  if (!addresses_.record_answer(server.endpoint, &*server.members, server.has_mount_key)) {
+    return false;
+  }
+  if (const std::optional<size_t> index = find_preferred_socket(server.endpoint)) {
+    next_index_ = *index;
+    return false;
+  }
+  const std::vector<Endpoint> endpoints = addresses_.list_endpoints();
+  last_index_ = std::ranges::find(endpoints, server.endpoint) - endpoints.begin();
+  next_index_ = last_index_ + 1;
+  is_suspended_ = true;
+  cancellation_.notify_all();
+  return true;
+}
+
+void Connector::resume() {
+  const std::lock_guard lock{mutex_};
+  is_suspended_ = false;
+}
+
+Result<ServerStream> Connector::connect(
+    TimePoint deadline, bool has_state,
+    const std::function<void(const std::string&)>& on_protocol_error,
+    const std::function<void()>& on_long_outage) {
   const TimePoint start_time = BootClock::now();
   std::minstd_rand random{static_cast<uint32_t>(start_time.time_since_epoch().count())};
   Duration attempt_timeout = has_state ? kMinAttemptTimeout : kMinStatelessAttemptTimeout;
@@ -201,14 +154,14 @@ Result<Stream> Connector::connect(TimePoint deadline, bool has_state,
     const TimePoint attempt_deadline = std::min(deadline, BootClock::now() + attempt_timeout);
     const TimePoint wait_end_time =
         endpoints.size() > 1 ? BootClock::now() + kHandshakeWait : attempt_deadline;
-    NetResult<Stream> stream =
+    NetResult<ServerStream> stream =
         open_stream(endpoint, handshakes.wait_for_socket(endpoint, wait_end_time, attempt_deadline),
                     attempt_deadline);
     const TimePoint now = BootClock::now();
     if (stream) {
       last_connect_time_ = now;
       last_index_ = index;
-      return prefer_unix_socket(endpoint, std::move(*stream));
+      return prefer_unix_socket(std::move(*stream));
     }
     const int error_number = stream.error().error_number;
     if (error.detail.empty() || now < deadline) error.detail = stream.error().message;
@@ -243,10 +196,9 @@ Result<Stream> Connector::connect(TimePoint deadline, bool has_state,
 
 bool Connector::sleep_for(Duration duration) {
   std::unique_lock lock{mutex_};
-  if (duration > Duration::zero()) {
-    cancellation_.wait_for(lock, duration, [this] { return is_cancelled_; });
-  }
-  return !is_cancelled_;
+  const auto is_ended = [this] { return is_cancelled_ || is_suspended_; };
+  if (duration > Duration::zero()) cancellation_.wait_for(lock, duration, is_ended);
+  return !is_ended();
 }
 
 std::vector<Endpoint> Connector::get_endpoints() {

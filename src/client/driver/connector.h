@@ -8,19 +8,10 @@
 
 #include "client/driver/group_addresses.h"
 #include "client/driver/host_resolver.h"
-#include "net/stream.h"
+#include "client/driver/server_greeting.h"
 #include "rangefs/error.h"
 
 namespace rangefs::client {
-
-struct TlsSettings {
-  TlsContext context;
-  std::string server_name;  ///< Empty means the host of the address.
-};
-
-/// Makes every TCP connection of this process authenticate both sides with the keys of a
-/// MountKeyStore, unless `path` is empty. Call it before the first connection.
-void set_mount_key_path(std::string path);
 
 /// Finds the member of a replica group that is serving, also at an address that only another
 /// member names. One thread at a time may call `connect`.
@@ -34,7 +25,7 @@ class Connector {
   /// that seems overloaded. `on_protocol_error` gets each distinct TLS error that is retried.
   /// `on_long_outage` runs once the outage is longer than a failover, and then repeatedly: at that
   /// interval with `has_state`, and otherwise with backoff.
-  [[nodiscard]] Result<Stream> connect(
+  [[nodiscard]] Result<ServerStream> connect(
       TimePoint deadline, bool has_state,
       const std::function<void(const std::string&)>& on_protocol_error = {},
       const std::function<void()>& on_long_outage = {});
@@ -43,14 +34,20 @@ class Connector {
   void skip_last_endpoint_until(TimePoint time) { skip_end_time_ = time; }
   /// The next `connect` starts at the endpoint last connected, because that connection did not
   /// fail. Must not be called during a `connect`.
-  void prefer_last_endpoint() { next_index_ = last_index_; }
-  /// Whether the server of the last `connect` answered kListMembersProcedure.
-  [[nodiscard]] bool is_server_group_member() const { return is_server_group_member_; }
+  void prefer_last_endpoint() { next_index_ = last_index_.load(); }
+  /// Takes the place of a `connect` that has found `server`, and makes every `connect` fail until
+  /// `resume`. Returns false instead if the caller should connect again, because a configured Unix
+  /// socket may lead to the same server. Both are thread-safe.
+  [[nodiscard]] bool adopt_server(const ServerStream& server);
+  void resume();
   /// Thread-safe and final.
   void cancel();
 
-  /// The configured endpoints. Both are thread-safe. `endpoints` must not be empty.
+  /// The configured endpoints. Thread-safe.
   [[nodiscard]] std::vector<Endpoint> get_endpoints();
+  /// Those and the learned ones. Thread-safe.
+  [[nodiscard]] std::vector<Endpoint> list_candidates();
+  /// `endpoints` must not be empty. Thread-safe.
   void replace_endpoints(std::vector<Endpoint> endpoints);
   /// See `GroupAddresses::expire_configured`. Thread-safe.
   void expire_endpoints();
@@ -59,28 +56,29 @@ class Connector {
   [[nodiscard]] std::string get_expected_store_id();
 
  private:
-  NetResult<Stream> open_stream(const Endpoint& endpoint, NetResult<UniqueFd> socket,
-                                TimePoint deadline);
   /// Fails unless the server is the group's primary, or a server at a configured address that has
   /// no member list.
-  NetResult<void> check_server(const Endpoint& endpoint, Stream& stream, TimePoint deadline);
-  [[nodiscard]] std::vector<Endpoint> list_candidates();
-  Stream prefer_unix_socket(const Endpoint& endpoint, Stream stream);
-  /// Returns false if cancelled.
+  NetResult<ServerStream> open_stream(const Endpoint& endpoint, NetResult<UniqueFd> socket,
+                                      TimePoint deadline);
+  /// The index of a configured Unix socket that may lead to the server at `endpoint`. Requires the
+  /// mutex.
+  [[nodiscard]] std::optional<size_t> find_preferred_socket(const Endpoint& endpoint) const;
+  ServerStream prefer_unix_socket(ServerStream server);
+  /// Returns false if cancelled or suspended.
   bool sleep_for(Duration duration);
 
   std::optional<TlsSettings> tls_;
   HostResolver resolver_;
-  size_t next_index_ = 0;
-  bool is_server_group_member_ = false;
+  std::atomic<size_t> next_index_ = 0;
   TimePoint last_connect_time_;
-  size_t last_index_ = 0;
+  std::atomic<size_t> last_index_ = 0;
   std::atomic<TimePoint> skip_end_time_;
 
   std::mutex mutex_;
   GroupAddresses addresses_;
   std::condition_variable cancellation_;
   bool is_cancelled_ = false;
+  bool is_suspended_ = false;
 };
 
 }  // namespace rangefs::client

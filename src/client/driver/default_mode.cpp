@@ -22,11 +22,11 @@ Result<uint32_t> read_umask() {
 
 }  // namespace
 
-Result<uint32_t> resolve_mode(std::optional<uint32_t> mode, FileType type) {
-  if (mode) return *mode;
-  if (type == FileType::kSymlink) return ACCESSPERMS;
-  const uint32_t permissions = type == FileType::kDirectory ? ACCESSPERMS : DEFFILEMODE;
-  return read_umask().map([&](uint32_t mask) { return permissions & ~mask; });
+Result<void> resolve_mode(FileType type, std::optional<uint32_t>& mode, uint32_t& umask) {
+  if (mode) return {};
+  mode = type == FileType::kDirectory || type == FileType::kSymlink ? ACCESSPERMS : DEFFILEMODE;
+  if (type == FileType::kSymlink) return {};
+  return read_umask().map([&](uint32_t mask) { umask = mask; });
 }
 
 }  // namespace rangefs::client

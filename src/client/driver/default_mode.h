@@ -5,8 +5,9 @@
 
 namespace rangefs::client {
 
-/// The mode of a new node of `type`: `mode` if it is set, and otherwise what open(2) or mkdir(2)
-/// would give it under the calling thread's umask. Fails if that cannot be read.
-[[nodiscard]] Result<uint32_t> resolve_mode(std::optional<uint32_t> mode, FileType type);
+/// Unless `mode` is set, sets it and `umask` to what open(2) or mkdir(2) would use for a new node
+/// of `type` in the calling thread. Fails if its umask cannot be read.
+[[nodiscard]] Result<void> resolve_mode(FileType type, std::optional<uint32_t>& mode,
+                                        uint32_t& umask);
 
 }  // namespace rangefs::client

@@ -16,6 +16,7 @@
 #include "client/driver/addresses.h"
 #include "client/driver/epoll_events.h"
 #include "client/driver/library_thread.h"
+#include "client/driver/standby_connections.h"
 #include "client/fencing/write_fence.h"
 #include "client/model/file_state.h"
 #include "client/session/errors.h"
@@ -29,6 +30,9 @@ using namespace std::chrono_literals;
 
 /// With several addresses: how long the server may be silent before the others are tried.
 constexpr Duration kFailoverTimeout = 1400ms;
+/// After a primary has closed the connection, its successor's notice has this long to arrive before
+/// the client polls the members.
+constexpr Duration kNoticeTimeout = 100ms;
 /// Below kLongLockWait, so that a series of lock calls does not set the timer for each.
 constexpr Duration kTimerPostponement = 300ms;
 constexpr Duration kShutdownTimeout = 2s;
@@ -97,6 +101,7 @@ CoreOptions make_core_options(const ClientOptions& options, const InstanceFile* 
           .use_delegations = options.use_delegations,
           .may_revoke_processes = options.on_process_revoked != nullptr,
           .wants_change_reports = options.on_files_changed != nullptr,
+          .reports_acls = options.reports_acls,
           .serves_other_processes = options.serves_other_processes,
           .process_secret = process_secret,
 
@@ -106,14 +111,15 @@ CoreOptions make_core_options(const ClientOptions& options, const InstanceFile* 
 }  // namespace
 
 struct Driver::Connection {
-  explicit Connection(Stream connected_stream) : stream(std::move(connected_stream)) {}
+  Connection(Stream connected_stream, std::shared_ptr<char[]> input_buffer)
+      : stream(std::move(connected_stream)), input(std::move(input_buffer)) {}
 
   Stream stream;
   uid_t user_id = get_socket_owner(stream.get_descriptor());
 
   std::mutex receive_mutex;  // Guards the next three members. Taken before the driver's mutex.
   RecordAssembler assembler;
-  std::unique_ptr<char[]> input = std::make_unique_for_overwrite<char[]>(kReceiveBufferSize);
+  std::shared_ptr<char[]> input;  // Of kReceiveBufferSize bytes.
 
   size_t input_size = 0;  // Of an incomplete fragment, which is completed in place without a copy.
 
@@ -130,6 +136,7 @@ struct Driver::Channel final : CoreEffects {
       : driver(owner),
         index(options.group_index),
         connector(std::move(endpoints), owner.tls_),
+        standbys(owner.tls_, owner.background_epoll_.get(), kStandbyEventOffset + index),
         core(options, *this) {}
 
   void send_record(std::span<const std::byte> record) override {
@@ -149,6 +156,9 @@ struct Driver::Channel final : CoreEffects {
   [[nodiscard]] bool has_user_changed() const override {
     return connection && connection->user_id != driver.initial_user_id_;
   }
+  [[nodiscard]] bool expects_failover_notice() const override {
+    return standbys.has_all_standbys();
+  }
   void report_long_wait() override { driver.detection_.report_long_wait(); }
   void report_event(const Event& event) override {
     if (!driver.options_.on_event) return;
@@ -163,15 +173,23 @@ struct Driver::Channel final : CoreEffects {
     });
   }
   /// The transfer of a large record on a slow link is not silence.
-  void note_progress(TimePoint now) {
-    core.execute(now, [](CoreState& state) { state.session.note_received_record(); });
+  void record_progress(TimePoint now) {
+    core.execute(now, [](CoreState& state) { state.session.record_input(); });
   }
   void handle_timer(TimePoint now) {
     if (connection && core.has_calls_in_flight() &&
         is_draining_backlog(connection->stream.get_descriptor(), kFailoverTimeout / 4)) {
-      note_progress(now);
+      record_progress(now);
     }
     core.handle_timer(now);
+    if (now >= standbys.get_connect_time()) {
+      standbys.connect_missing(connector.list_candidates(), now);
+    }
+  }
+  void handle_connection_failure(TimePoint now) {
+    driver.detach_connection(*this);
+    if (standbys.has_all_standbys()) reconnect_time = now + kNoticeTimeout;
+    core.handle_disconnect(now);
   }
   void record_group_use(const std::string& server_scope) override {
     InstanceFile::Group group{server_scope};
@@ -179,6 +197,9 @@ struct Driver::Channel final : CoreEffects {
       group.addresses.push_back(format_endpoint(endpoint));
     }
     if (driver.instance_file_) driver.instance_file_->add_group(group);
+  }
+  void record_unbounded_changes() override {
+    if (driver.instance_file_) driver.instance_file_->record_unbounded_changes();
   }
   void revoke_process(uint32_t process_id) override {
     driver.defer_action(
@@ -203,12 +224,18 @@ struct Driver::Channel final : CoreEffects {
   Driver& driver;
   uint32_t index;
   Connector connector;
+  StandbyConnections standbys;
   std::thread connector_thread;
+  TimePoint reconnect_time;  ///< The earliest.
+  /// Of the servers that this channel has used. Absent if one of them did not name itself.
+  std::optional<uint64_t> highest_epoch = 0;
   bool is_connecting = false;
   bool is_thread_failure_reported = false;
   bool needs_background_connect = false;  ///< `connector_thread` could not be started.
   uint64_t published_message_count = 0;
   std::shared_ptr<Connection> connection;
+  /// Passes from one connection to the next. Unmapping it cost a sixth of a client's failover.
+  std::shared_ptr<char[]> input_buffer;
   ClientCore core;
 };
 
@@ -265,14 +292,14 @@ Result<void> Driver::start() {
   const TimePoint now = BootClock::now();
   const TimePoint deadline = now + std::min<Duration>(options_.connect_timeout, 24h * 365);
   Channel& channel = add_channel(std::move(*endpoints));
-  Result<Stream> stream = channel.connector.connect(deadline, /*has_state=*/false);
+  Result<ServerStream> stream = channel.connector.connect(deadline, /*has_state=*/false);
   if (!stream) return tl::make_unexpected(stream.error());
 
   Lock lock{mutex_};
   Result<std::thread> thread = start_thread([this] { run_background_thread(); });
   if (!thread) return tl::make_unexpected(thread.error());
   background_thread_ = std::move(*thread);
-  if (channel.connector.is_server_group_member() && !options_.connects_to_all_groups) {
+  if (stream->members && !options_.connects_to_all_groups) {
     referrals.fetch_referrals_at_connect(BootClock::now());
   }
   attach_connection(channel, std::move(*stream));
@@ -323,6 +350,7 @@ void Driver::shut_down() {
     for (const auto& channel : channels_) {
       channel->core.abort({.code = ErrorCode::kShutDown});
       channel->connector.cancel();
+      channel->standbys.close_all();
       detach_connection(*channel);
     }
     apply_effects(lock);
@@ -334,6 +362,7 @@ void Driver::shut_down() {
     if (background_thread_.joinable()) background_thread_.join();
     for (const auto& channel : channels_) {
       if (channel->connector_thread.joinable()) channel->connector_thread.join();
+      channel->standbys.join_thread();
     }
   });
 }
@@ -352,7 +381,7 @@ bool Driver::wait_until(Lock& lock, absl::FunctionRef<bool()> is_done,
 Driver::Channel& Driver::add_channel(std::vector<Endpoint> endpoints) {
   CoreOptions options = core_options_;
   options.group_index = static_cast<uint32_t>(channels_.size());
-  options.prove_death = [this](std::string_view name) { return prove_death(name); };
+  options.verify_process_exit = [this](std::string_view name) { return verify_process_exit(name); };
   // Two groups may turn out to be one server, where each core must still be its own client.
   if (options.group_index > 0) options.client_owner += fmt::format(".{}", options.group_index);
   if (endpoints.size() > 1) options.failover_timeout = kFailoverTimeout;
@@ -369,10 +398,11 @@ Result<uint32_t> Driver::find_or_add_group(const Referral& referral) {
   return find_or_add_channel(referral.store_id, std::move(*endpoints));
 }
 
-std::optional<DeathProof> Driver::prove_death(std::string_view name) {
-  auto contents = InstanceFile::prove_death(name);
+std::optional<ProcessExitProof> Driver::verify_process_exit(std::string_view name) {
+  auto contents = InstanceFile::verify_process_exit(name);
   if (!contents) return std::nullopt;
-  DeathProof proof{std::move(contents->token)};
+  ProcessExitProof proof{.token = std::move(contents->token),
+                         .has_bounded_changes = contents->has_bounded_changes};
   if (contents->groups.size() <= 1) return proof;
   for (const InstanceFile::Group& group : contents->groups) {
     const auto& cores = core_options_.shared_state->cores;
@@ -441,15 +471,44 @@ Statistics Driver::get_statistics() {
   return total;
 }
 
-void Driver::attach_connection(Channel& channel, Stream stream) {
-  channel.connection = std::make_shared<Connection>(std::move(stream));
+void Driver::attach_connection(Channel& channel, ServerStream server) {
+  const TimePoint now = BootClock::now();
+  channel.standbys.set_primary(server, now);
+  channel.reconnect_time = {};
+  if (server.member_name.empty()) {
+    channel.highest_epoch.reset();
+  } else if (channel.highest_epoch && server.members->version > *channel.highest_epoch) {
+    channel.highest_epoch = server.members->version;
+    channel.core.execute(now, [](CoreState& core) { core.session.expect_new_primary(); });
+  }
+  // Another thread may still be reading from the previous connection.
+  if (channel.input_buffer.use_count() != 1) {
+    channel.input_buffer = std::make_unique_for_overwrite<char[]>(kReceiveBufferSize);
+  }
+  channel.connection = std::make_shared<Connection>(std::move(server.stream), channel.input_buffer);
   const int socket = channel.connection->stream.get_descriptor();
   // The kernel offers an exclusive event to the sets in this order.
   if (!watch_descriptor(caller_epoll_.get(), socket, EPOLLIN | EPOLLEXCLUSIVE, channel.index) ||
       !watch_for_receiver(channel)) {
     return detach_connection(channel);
   }
-  channel.core.handle_connect(BootClock::now());
+  channel.core.handle_connect(now);
+}
+
+// No reply of the previous primary is handled once the reclaim has begun.
+void Driver::switch_to_new_primary(Channel& channel) {
+  const TimePoint now = BootClock::now();
+  std::optional<ServerStream> server = channel.standbys.take_new_primary(now);
+  if (!server) return;
+  if (channel.connection) {
+    reset_at_close(channel.connection->stream);
+    detach_connection(channel);
+    channel.core.handle_disconnect(now);
+  }
+  channel.reconnect_time = {};
+  if (channel.core.needs_connection() && channel.connector.adopt_server(*server)) {
+    attach_connection(channel, std::move(*server));
+  }
 }
 
 bool Driver::watch_for_receiver(const Channel& channel) const {
@@ -506,17 +565,32 @@ void Driver::reconnect_channel(Channel& channel, bool has_state, TimePoint deadl
     referrals.refresh_group_servers(BootClock::now(), channel.index);
     arm_timer(TimePoint{});
   };
-  Result<Stream> stream =
+  Result<ServerStream> stream =
       channel.connector.connect(deadline, has_state, report_error, refresh_addresses);
   Lock lock{mutex_};
   channel.is_connecting = false;
   if (is_stopping_) return;
-  if (stream) attach_connection(channel, std::move(*stream));
+  if (stream && !channel.connection) attach_connection(channel, std::move(*stream));
   apply_effects(lock);
+}
+
+TimePoint Driver::ensure_connection(Channel& channel) {
+  if (channel.connection || channel.is_connecting) return TimePoint::max();
+  if (!channel.core.needs_connection()) {
+    channel.connector.prefer_last_endpoint();
+    channel.standbys.close_all();
+    channel.input_buffer.reset();
+  } else if (BootClock::now() < channel.reconnect_time) {
+    return channel.reconnect_time;
+  } else {
+    start_reconnect(channel);
+  }
+  return TimePoint::max();
 }
 
 void Driver::start_reconnect(Channel& channel) {
   channel.is_connecting = true;
+  channel.connector.resume();
   if (channel.index > 0) channel.connector.expire_endpoints();
   // Connecting blocks, so it has a thread of its own, which also outlives its predecessor.
   auto previous = std::make_shared<std::thread>(std::move(channel.connector_thread));
@@ -601,6 +675,9 @@ void Driver::handle_events(Lock& lock, std::span<const epoll_event> events) {
   for (const epoll_event& event : events) {
     const uint32_t index = event.data.u32;
     is_timer_due = is_timer_due || index == kTimerEvent;
+    if (index - kStandbyEventOffset < channels_.size()) {
+      switch_to_new_primary(*channels_[index - kStandbyEventOffset]);
+    }
     if (index >= channels_.size()) continue;
     Channel& channel = *channels_[index];
     if ((event.events & EPOLLOUT) != 0 && channel.connection &&
@@ -666,10 +743,9 @@ void Driver::receive_records(Lock& lock, Channel& channel) {
     }
     if (channel.connection != connection) return;
     if (!size || outcome == RecordAssembler::Outcome::kTooLarge) {
-      detach_connection(channel);
-      return channel.core.handle_disconnect(now);
+      return channel.handle_connection_failure(now);
     }
-    if (*size > 0 && complete_size == 0) channel.note_progress(now);
+    if (*size > 0 && complete_size == 0) channel.record_progress(now);
     connection->input_size = input_size - complete_size;
     if (complete_size > 0) std::memmove(buffer, buffer + complete_size, connection->input_size);
     has_more = *size == kMaxReceiveSize;
@@ -708,10 +784,7 @@ void Driver::send_output(Lock& lock, Channel& channel) {
       is_usable = watch_descriptor(background_epoll_.get(), connection.blocked_socket.get(),
                                    EPOLLOUT, channel.index);
     }
-    if (!is_usable) {
-      detach_connection(channel);
-      return channel.core.handle_disconnect(BootClock::now());
-    }
+    if (!is_usable) return channel.handle_connection_failure(BootClock::now());
   }
 }
 
@@ -740,14 +813,9 @@ void Driver::apply_effects(Lock& lock) {
   if (is_stopping_) return;
   TimePoint deadline = TimePoint::max();
   for (const auto& channel : channels_) {
-    if (!channel->connection && !channel->is_connecting) {
-      if (channel->core.needs_connection()) {
-        start_reconnect(*channel);
-      } else {
-        channel->connector.prefer_last_endpoint();
-      }
-    }
-    deadline = std::min(deadline, channel->core.get_next_deadline());
+    deadline = std::min(deadline, ensure_connection(*channel));
+    deadline = std::min(
+        {deadline, channel->core.get_next_deadline(), channel->standbys.get_connect_time()});
   }
   // A timer that is too early saves a system call per request. It is postponed only when it is
   // about to cause a wakeup, which costs twenty times as much. One that is due may have other work.

@@ -163,10 +163,13 @@ class Driver final : private GroupSet {
   /// `store_id` is empty if it is unknown.
   Result<uint32_t> find_or_add_channel(const std::string& store_id,
                                        std::vector<Endpoint> endpoints);
-  /// Implements `CoreOptions::prove_death`.
-  std::optional<DeathProof> prove_death(std::string_view name);
-  void attach_connection(Channel& channel, Stream stream);
+  /// Implements `CoreOptions::verify_process_exit`.
+  std::optional<ProcessExitProof> verify_process_exit(std::string_view name);
+  void attach_connection(Channel& channel, ServerStream server);
+  void switch_to_new_primary(Channel& channel);
   void detach_connection(Channel& channel);
+  /// Returns when to call it again, unless the channel's state changes first.
+  TimePoint ensure_connection(Channel& channel);
   void start_reconnect(Channel& channel);
   /// Blocks. The mutex must not be held.
   void reconnect_channel(Channel& channel, bool has_state, TimePoint deadline);

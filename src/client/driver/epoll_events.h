@@ -12,6 +12,8 @@ namespace rangefs::client {
 inline constexpr uint32_t kTimerEvent = 0xffffffff;
 inline constexpr uint32_t kWakeupEvent = 0xfffffffe;
 inline constexpr uint32_t kApplicationEvent = 0xfffffffd;
+/// Added to a group index: one of the connections to that group's standbys.
+inline constexpr uint32_t kStandbyEventOffset = 0x80000000;
 
 using EventBuffer = std::array<epoll_event, 32>;
 

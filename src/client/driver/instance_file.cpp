@@ -8,9 +8,9 @@
 #include <sys/stat.h>
 
 #include <filesystem>
-#include <fstream>
 #include <random>
 
+#include "base/process_status.h"
 #include "base/unique_fd.h"
 #include "wire/process_types.h"
 
@@ -23,16 +23,28 @@ constexpr time_t kSweepIntervalSeconds = 600;
 constexpr time_t kRetentionSeconds = 3600;
 constexpr mode_t kLiveMode = 0600;
 constexpr mode_t kEndedMode = 0400;
-/// Follows the first line, and precedes the groups in XDR.
-constexpr uint32_t kFormatVersion = 2;
+/// Follows the first line, and precedes the groups in XDR. The two formats differ only in what they
+/// promise: see `Contents::has_bounded_changes`.
+constexpr uint32_t kUnboundedFormatVersion = 2;
+constexpr uint32_t kBoundedFormatVersion = 3;
+constexpr size_t kMaxFirstLineSize = 256;
 constexpr off_t kMaxFileSize = 1 << 20;
+/// logind's RemoveIPC exempts the users up to this one.
+constexpr uid_t kMaxSystemUserId = 999;
 
-std::string get_directory_path() { return fmt::format("/dev/shm/rangefs-{}", geteuid()); }
+/// /var/tmp alone would not do: a unit with PrivateTmp has a new one at each start.
+std::vector<std::string> list_directory_paths() {
+  std::vector paths{fmt::format("/dev/shm/rangefs-{}", geteuid())};
+  if (geteuid() > kMaxSystemUserId) paths.push_back(fmt::format("/var/tmp/rangefs-{}", geteuid()));
+  return paths;
+}
+
+std::string get_file_name(const std::string& token) {
+  return token.substr(0, nfs::kInstanceNameSize);
+}
 
 /// Fails unless only this user can enter the directory.
-UniqueFd open_directory() {
-  const std::string path = get_directory_path();
-  mkdir(path.c_str(), 0700);
+UniqueFd open_directory(const std::string& path) {
   UniqueFd directory{open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC)};
   struct stat status {};
   const bool is_private = fstat(directory.get(), &status) == 0 && status.st_uid == geteuid() &&
@@ -52,17 +64,15 @@ UniqueFd open_if_ended(const UniqueFd& directory, std::string_view name) {
 
 /// The token, and what distinguishes `file` from any copy of it.
 std::string format_first_line(std::string_view token, const UniqueFd& file) {
-  std::string boot_id;
-  std::ifstream{"/proc/sys/kernel/random/boot_id"} >> boot_id;
   struct statx status {};
   if (statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0) return {};
-  return fmt::format("{} {} {}:{} {} {}.{}\n", token, boot_id, status.stx_dev_major,
+  return fmt::format("{} {} {}:{} {} {}.{}\n", token, read_boot_id(), status.stx_dev_major,
                      status.stx_dev_minor, status.stx_ino, status.stx_btime.tv_sec,
                      status.stx_btime.tv_nsec);
 }
 
 /// Removes the files of processes that ended long ago. Most calls only read a timestamp.
-void sweep_directory(const UniqueFd& directory) {
+void sweep_directory(const std::string& path, const UniqueFd& directory) {
   const time_t now = time(nullptr);
   struct stat status {};
   if (fstatat(directory.get(), kSweepStampName, &status, 0) == 0 &&
@@ -73,7 +83,7 @@ void sweep_directory(const UniqueFd& directory) {
       openat(directory.get(), kSweepStampName, O_WRONLY | O_CREAT | O_CLOEXEC, kLiveMode)};
   futimens(stamp.get(), nullptr);
   std::error_code error;
-  for (std::filesystem::directory_iterator entry{get_directory_path(), error}, end; entry != end;
+  for (std::filesystem::directory_iterator entry{path, error}, end; entry != end;
        entry.increment(error)) {
     const std::string name = entry->path().filename();
     const UniqueFd file = open_if_ended(directory, name);
@@ -86,66 +96,99 @@ void sweep_directory(const UniqueFd& directory) {
   }
 }
 
-}  // namespace
-
-std::unique_ptr<InstanceFile> InstanceFile::create() {
-  const UniqueFd directory = open_directory();
+/// Returns the mapping that keeps the new file locked, or null.
+void* create_locked_file(const std::string& directory_path, const std::string& token) {
+  mkdir(directory_path.c_str(), 0700);
+  const UniqueFd directory = open_directory(directory_path);
   if (!directory) return nullptr;
-  sweep_directory(directory);
-  std::random_device device;
-  std::uniform_int_distribution<uint64_t> distribution;
-  const std::string name = fmt::format("{:016x}", distribution(device));
-  std::string token = fmt::format("{}{:016x}", name, distribution(device));
+  sweep_directory(directory_path, directory);
+  const std::string name = get_file_name(token);
   UniqueFd file{
       openat(directory.get(), name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, kLiveMode)};
   if (!file) return nullptr;
-  const std::string contents = format_first_line(token, file) + encode_xdr(kFormatVersion);
+  const std::string contents = format_first_line(token, file) + encode_xdr(kBoundedFormatVersion);
   const bool is_written =
       flock(file.get(), LOCK_EX | LOCK_NB) == 0 &&
       write(file.get(), contents.data(), contents.size()) == std::ssize(contents);
   // A mapping keeps the lock without a descriptor, which the program might close by mistake.
   void* mapping = is_written ? mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, file.get(), 0) : MAP_FAILED;
   file.reset();
-  std::unique_ptr<InstanceFile> instance;
-  if (mapping != MAP_FAILED) instance.reset(new InstanceFile{std::move(token), mapping});
-  if (instance && !open_if_ended(directory, name)) return instance;
+  if (mapping != MAP_FAILED && !open_if_ended(directory, name)) return mapping;
   unlinkat(directory.get(), name.c_str(), 0);
+  if (mapping != MAP_FAILED) munmap(mapping, 1);
   return nullptr;
 }
 
-InstanceFile::~InstanceFile() { munmap(mapping_, 1); }
-
-void InstanceFile::remove_file() const {
-  unlinkat(open_directory().get(), token_.substr(0, nfs::kInstanceNameSize).c_str(), 0);
-}
-
-void InstanceFile::add_group(const Group& group) const {
-  const UniqueFd file{openat(open_directory().get(),
-                             token_.substr(0, nfs::kInstanceNameSize).c_str(),
-                             O_WRONLY | O_APPEND | O_NOFOLLOW | O_CLOEXEC)};
-  const std::string entry = encode_xdr(group);
-  if (write(file.get(), entry.data(), entry.size()) == std::ssize(entry)) return;
-  // Through the mapping, which also works after a change of the user or the root directory.
-  *static_cast<volatile char*>(mapping_) = 0;
-}
-
-std::optional<InstanceFile::Contents> InstanceFile::prove_death(std::string_view name) {
-  const UniqueFd file = open_if_ended(open_directory(), name);
+std::optional<InstanceFile::Contents> read_ended_file(const std::string& directory_path,
+                                                      std::string_view name) {
+  const UniqueFd file = open_if_ended(open_directory(directory_path), name);
   const off_t size = file ? lseek(file.get(), 0, SEEK_END) : -1;
   if (size < 0 || size > kMaxFileSize) return std::nullopt;
   std::string bytes(size, '\0');
   if (pread(file.get(), bytes.data(), size, 0) != size) return std::nullopt;
-  Contents contents{bytes.substr(0, 2 * nfs::kInstanceNameSize)};
+  InstanceFile::Contents contents{bytes.substr(0, 2 * nfs::kInstanceNameSize)};
   const std::string first_line = format_first_line(contents.token, file);
   if (!bytes.starts_with(name) || first_line.empty() || !bytes.starts_with(first_line)) {
     return std::nullopt;
   }
   XdrReader reader{std::string_view{bytes}.substr(first_line.size())};
-  if (reader.read_value<uint32_t>() != kFormatVersion) return std::nullopt;
+  const auto version = reader.read_value<uint32_t>();
+  contents.has_bounded_changes = version == kBoundedFormatVersion;
+  if (!contents.has_bounded_changes && version != kUnboundedFormatVersion) return std::nullopt;
   while (!reader.get_remaining().empty()) {
     if (!reader(contents.groups.emplace_back())) return std::nullopt;
   }
   return contents;
+}
+
+}  // namespace
+
+std::unique_ptr<InstanceFile> InstanceFile::create() {
+  std::random_device device;
+  std::uniform_int_distribution<uint64_t> distribution;
+  std::string token = fmt::format("{:016x}{:016x}", distribution(device), distribution(device));
+  std::vector<LockedFile> files;
+  for (const std::string& path : list_directory_paths()) {
+    if (void* mapping = create_locked_file(path, token)) files.push_back({path, mapping});
+  }
+  if (files.empty()) return nullptr;
+  return std::unique_ptr<InstanceFile>{new InstanceFile{std::move(token), std::move(files)}};
+}
+
+InstanceFile::~InstanceFile() {
+  for (const LockedFile& file : files_) munmap(file.mapping, 1);
+}
+
+void InstanceFile::remove_file() const {
+  for (const LockedFile& file : files_) {
+    unlinkat(open_directory(file.directory_path).get(), get_file_name(token_).c_str(), 0);
+  }
+}
+
+void InstanceFile::add_group(const Group& group) const {
+  const std::string entry = encode_xdr(group);
+  for (const auto& [directory_path, mapping] : files_) {
+    const UniqueFd file{openat(open_directory(directory_path).get(), get_file_name(token_).c_str(),
+                               O_WRONLY | O_APPEND | O_NOFOLLOW | O_CLOEXEC)};
+    if (write(file.get(), entry.data(), entry.size()) == std::ssize(entry)) continue;
+    // Through the mapping, which also works after a change of the user or the root directory.
+    *static_cast<volatile char*>(mapping) = 0;
+  }
+}
+
+void InstanceFile::record_unbounded_changes() const {
+  for (const LockedFile& file : files_) {
+    char* const bytes = static_cast<char*>(file.mapping);
+    const size_t line_size = std::string_view{bytes, kMaxFirstLineSize}.find('\n') + 1;
+    static_cast<volatile char*>(bytes)[line_size + sizeof(uint32_t) - 1] = kUnboundedFormatVersion;
+  }
+}
+
+std::optional<InstanceFile::Contents> InstanceFile::verify_process_exit(std::string_view name) {
+  for (const std::string& path : list_directory_paths()) {
+    if (auto contents = read_ended_file(path, name)) return contents;
+  }
+  return std::nullopt;
 }
 
 }  // namespace rangefs::client

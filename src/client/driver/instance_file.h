@@ -13,7 +13,8 @@ namespace rangefs::client {
 /// The file is in /dev/shm and holds a secret. It is locked with flock until this process, and
 /// every child that it has forked without exec, has exited. Whoever can lock it then may use the
 /// secret. The file records its own identity, so a copy in a cloned host or container proves
-/// nothing.
+/// nothing. At an ordinary user's last logout, logind empties /dev/shm, so such a user has a second
+/// file in /var/tmp. Either is a proof.
 class InstanceFile {
  public:
   struct Group {
@@ -22,12 +23,13 @@ class InstanceFile {
   };
   struct Contents {
     std::string token;
-    std::vector<Group> groups;  ///< Those in which the process has opened or changed files.
+    std::vector<Group> groups;         ///< Those in which the process has opened or changed files.
+    bool has_bounded_changes = false;  ///< See kChangeWindow.
   };
 
   /// Returns null if the host has no usable directory. The client then keeps its locks for a lease.
   [[nodiscard]] static std::unique_ptr<InstanceFile> create();
-  /// Unlocks the file.
+  /// Unlocks the files.
   ~InstanceFile();
   InstanceFile(const InstanceFile&) = delete;
   InstanceFile& operator=(const InstanceFile&) = delete;
@@ -36,18 +38,25 @@ class InstanceFile {
   [[nodiscard]] const std::string& get_token() const { return token_; }
   /// Invalidates the file if it cannot be extended, because its list would be incomplete.
   void add_group(const Group& group) const;
+  void record_unbounded_changes() const;
   /// For a client that has left no state at any server.
   void remove_file() const;
 
   /// Returns the file of the instance with the public `name`, if it ran here and has ended.
   /// `name` comes from the server, and may be any bytes.
-  [[nodiscard]] static std::optional<Contents> prove_death(std::string_view name);
+  [[nodiscard]] static std::optional<Contents> verify_process_exit(std::string_view name);
 
  private:
-  InstanceFile(std::string token, void* mapping) : token_(std::move(token)), mapping_(mapping) {}
+  struct LockedFile {
+    std::string directory_path;
+    void* mapping = nullptr;
+  };
+
+  InstanceFile(std::string token, std::vector<LockedFile> files)
+      : token_(std::move(token)), files_(std::move(files)) {}
 
   std::string token_;
-  void* mapping_;
+  std::vector<LockedFile> files_;
 };
 
 }  // namespace rangefs::client

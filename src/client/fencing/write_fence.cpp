@@ -26,6 +26,7 @@ bool has_lock_of_process(const EndingLocks& locks, const std::vector<uint32_t>& 
 /// covers it.
 bool record_changing_range(FileState& file, LockRange range) {
   return file.locks.visit_contents([&](LocalLocks::Contents& contents) {
+    if (contents.change_count == 0) contents.has_read_during_change = false;
     const LockRange hull = contents.change_count++ == 0 ? range : contents.changing_range;
     contents.changing_range = {std::min(hull.first, range.first), std::max(hull.last, range.last)};
     return std::ranges::any_of(contents.table.list_overlapping_locks({range.first, range.first}),

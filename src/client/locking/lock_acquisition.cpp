@@ -517,7 +517,7 @@ void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
     open->file->locks.take_contents().process_ids.try_emplace(lock->owner,
                                                               request.owner.process_id);
   }
-  const auto end_exemption = LockUndo::note_call(*open->file, lock->owner, lock->range);
+  const auto end_exemption = LockUndo::record_call(*open->file, lock->owner, lock->range);
   if (end_exemption) {
     callback = [end_exemption, callback = std::move(callback)](Result<Grantor> result) {
       if (!result) end_exemption();

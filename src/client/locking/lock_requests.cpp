@@ -244,7 +244,7 @@ void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,
   }
   const auto operation =
       std::make_shared<ReleaseOperation>(core, open, owner, range, std::move(callback));
-  if (predecessor == nullptr) LockUndo::note_call(file, owner, range.value_or(LockRange{}));
+  if (predecessor == nullptr) LockUndo::record_call(file, owner, range.value_or(LockRange{}));
   enqueue_operation(core, file, operation, predecessor);
   // The guarded change waits for this lease, and a local unlock needs no server.
   if (operation->is_held_back() && !core.session.is_lease_valid() &&

@@ -8,7 +8,7 @@ void LockUndo::watch_later_calls(FileState& file, std::function<void()> end_exem
   file.lock_undos.push_back(weak_from_this());
 }
 
-std::function<void()> LockUndo::note_call(FileState& file, OwnerId owner, LockRange range) {
+std::function<void()> LockUndo::record_call(FileState& file, OwnerId owner, LockRange range) {
   List undos;
   bool is_undo_step = false;
   for (const auto& entry : file.lock_undos) {

@@ -10,11 +10,11 @@ class LockUndo : public std::enable_shared_from_this<LockUndo> {
   explicit LockUndo(const HeldLock& lock) : lock_(lock) {}
 
   /// From now on, the bytes of each lock or unlock call of the owner are exempt from the undo.
-  /// `end_exemption` is the result of `note_call` for this call.
+  /// `end_exemption` is the result of `record_call` for this call.
   void watch_later_calls(FileState& file, std::function<void()> end_exemption = {});
   /// Returns the function that ends the exemption, for a call that has failed. It is empty if the
   /// call concerns no undo.
-  static std::function<void()> note_call(FileState& file, OwnerId owner, LockRange range);
+  static std::function<void()> record_call(FileState& file, OwnerId owner, LockRange range);
   /// Records what the owner holds in the range. Call it just before the grant.
   void record_locks(const LockTable& table);
 

@@ -58,7 +58,7 @@ class WriteUnlockOperation final : public LockOperation {
   void handle_recorded_result(const nfs::FindCallResult& /*result*/) override {
     end_attempt();
     if (file_.final_error) return;
-    note_write();
+    record_write();
     // Without a restart, the server may still have the lock.
     core_.session.submit(shared_from_this());
   }
@@ -129,14 +129,14 @@ class WriteUnlockOperation final : public LockOperation {
         restore_locks();
         return write_separately();
       }
-      note_write();
+      record_write();
     }
     if (decode_changes(reply)) return finish({});
     if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
     core_.lose_file(file_, reply.get_status());
   }
 
-  void note_write() {
+  void record_write() {
     is_written_ = true;
     is_recorded = false;
     PendingIo untracked_io;
@@ -180,7 +180,7 @@ void start_write_and_unlock(CoreState& core, const OpenReference& open, const He
   if (!token) return callback(tl::make_unexpected(token.error()));
   const auto operation = std::make_shared<WriteUnlockOperation>(core, *token, open, lock, data,
                                                                 stability, std::move(callback));
-  LockUndo::note_call(*open->file, lock.owner, lock.range);
+  LockUndo::record_call(*open->file, lock.owner, lock.range);
   enqueue_operation(core, *open->file, operation);
   operation->start_write();
 }

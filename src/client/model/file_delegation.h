@@ -28,9 +28,9 @@ class FileDelegation {
   [[nodiscard]] bool is_recalled() const { return is_recalled_; }
   /// A request or commit on behalf of the delegation or of the file's ranges is pending.
   [[nodiscard]] bool is_busy() const { return is_busy_; }
-  [[nodiscard]] bool is_wanted() const { return is_wanted_; }
+  [[nodiscard]] bool is_requested() const { return is_requested_; }
   [[nodiscard]] bool is_request_due(TimePoint now) const {
-    return is_wanted_ && !is_held() && now >= next_request_time_;
+    return is_requested_ && !is_held() && now >= next_request_time_;
   }
   [[nodiscard]] const nfs::Stateid& get_stateid() const { return stateid_; }
   /// Whether the client answers for `stateid`, so that a bare DELEGRETURN would lose locks.
@@ -42,7 +42,7 @@ class FileDelegation {
     return unconfirmed_handoff_.get();
   }
 
-  void mark_wanted() { is_wanted_ = true; }
+  void mark_wanted() { is_requested_ = true; }
   void defer_request(TimePoint time) { next_request_time_ = time; }
   void set_busy(bool is_busy) { is_busy_ = is_busy; }
 
@@ -85,7 +85,7 @@ class FileDelegation {
   State state_ = State::kNone;
   bool is_recalled_ = false;
   bool is_busy_ = false;
-  bool is_wanted_ = false;
+  bool is_requested_ = false;
   bool is_upgrading_ = false;
   nfs::Stateid stateid_;
   std::optional<nfs::Stateid> deferred_recall_;

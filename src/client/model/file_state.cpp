@@ -127,6 +127,17 @@ TimePoint CoreState::get_write_deadline() {
   return earliest;
 }
 
+void CoreState::end_other_change_leases(bool renews_leases) {
+  for (CoreState* other : shared->cores) {
+    ChangeNotices& notices = other->session.get_change_notices();
+    if (other == this || !notices.has_leases) continue;
+    ++notices.recall_count;
+    if (renews_leases && other->has_open_files()) {
+      other->effects.report_changed_files(other->options.group_index);
+    }
+  }
+}
+
 FileState* CoreState::find_file(std::string_view handle) const {
   const auto entry = files.find(absl::string_view{handle.data(), handle.size()});
   return entry == files.end() ? nullptr : entry->second.get();

@@ -242,6 +242,15 @@ struct CoreState : CoreContext, SessionListener {
   virtual void lose_file(FileState& file, nfs::Status status) = 0;
   [[nodiscard]] bool has_open_files() const override { return !files.empty(); }
   [[nodiscard]] TimePoint get_write_deadline() override;
+  [[nodiscard]] bool has_change_window() const override {
+    return options.verify_process_exit && !options.serves_other_processes &&
+           !shared->has_unbounded_changes;
+  }
+  void end_change_window() override {
+    shared->has_unbounded_changes = true;
+    effects.record_unbounded_changes();
+  }
+  void end_other_change_leases(bool renews_leases) override;
 
   const std::shared_ptr<SharedState> shared;
   /// The files with an unstable write, acknowledged or in flight, by serial.

@@ -30,6 +30,7 @@ class LocalLocks {
     /// The file's entries in WriteFence, and a range that contains all their bytes.
     size_t change_count = 0;
     LockRange changing_range;
+    bool has_read_during_change = false;  ///< Valid while `change_count` is positive.
   };
 
   /// Thread-safe. Returns `action(contents)`, or false if the fast path is disabled.

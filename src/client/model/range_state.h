@@ -18,7 +18,7 @@ class RangeCredit {
     return balance_ + kUseValue * static_cast<int64_t>(use_count - settled_use_count_);
   }
   /// How many foreign accesses the balance covers.
-  [[nodiscard]] uint32_t get_affordable_count(uint64_t use_count) const {
+  [[nodiscard]] uint32_t get_max_foreign_access_count(uint64_t use_count) const {
     return std::clamp<int64_t>(get_balance(use_count) / kForeignAccessCost, 0, UINT32_MAX);
   }
   void settle(uint64_t use_count, uint32_t foreign_access_count) {
@@ -41,7 +41,7 @@ class RangeCredit {
 
 /// A file's range delegation, apart from the extents themselves, which are in LocalLocks.
 struct RangeState {
-  bool is_wanted = false;
+  bool is_requested = false;
   RangeCredit credit;
   uint64_t server_lock_count = 0;  ///< Lock calls that needed the server.
   uint64_t server_read_count = 0;
@@ -57,7 +57,8 @@ struct RangeState {
 
   /// Given up locally, and not yet in a RANGE_RETURN.
   std::vector<LockRange> recalled;
-  DelegatedBytes returned_bytes;    ///< What the client had before it gave up all of its ranges.
+  DelegatedBytes returned_bytes;  ///< What the client had before it gave up all of its ranges.
+  bool are_lost = false;  ///< With the server's state. They are requested again after the reclaim.
   bool is_upgrade_offered = false;  ///< By CB_OFFER_FILE.
 
   TimerQueue::Key idle_timer;

@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "base/time.h"
 #include "client/cache/block_pool.h"
 #include "rangefs/types.h"
 
@@ -22,13 +23,19 @@ struct SharedState {
   BlockPool block_pool;
   bool is_memory_release_scheduled = false;
   std::vector<CoreState*> cores;
-  bool is_suspended = false;  ///< No core takes a delegation.
+  bool has_unbounded_changes = false;  ///< See kChangeWindow.
+  bool is_suspended = false;           ///< No core takes a delegation.
   size_t uncommitted_byte_count = 0;
   /// The thread that makes the current call does nothing else until that call is complete.
   bool is_caller_blocked = false;
   std::shared_ptr<WriteFence> write_fence;  ///< See `get_write_fence`.
   /// The pending mutations that a valid lock on other bytes may guard. Any thread may read it.
   std::atomic<size_t> indirectly_guarded_count = 0;
+  /// Opens wait until `end_time` for the group whose locks have passed `lease_deadline`.
+  struct LossReportWait {
+    TimePoint lease_deadline;
+    TimePoint end_time;
+  } loss_report_wait;
   /// Instance tokens, once for each pending request that fences or releases that process.
   std::multiset<std::string> dead_client_tokens;
 };

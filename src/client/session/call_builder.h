@@ -15,18 +15,20 @@ constexpr bool is_mutation(nfs::Op operation) {
   using enum nfs::Op;
   constexpr std::array kOtherOperations{
       // Sessions, and the context of a call.
-      kBindConnToSession, kCancelCall, kCreateSession, kDestroyClientid, kDestroySession,
-      kExchangeId, kExtensions, kFindCall, kReclaimComplete, kSequence, kSetCallAge, kSetDeadline,
-      kSetGroups, kTagCall, kBeginResend, kCheckEpoch, kExpectDirectory, kSetNameFlags,
+      kBindConnToSession, kResumeSession, kCancelCall, kCreateSession, kDestroyClientid,
+      kDestroySession, kExchangeId, kExtensions, kFindCall, kReclaimComplete, kSequence,
+      kSetCallAge, kSetDeadline, kSetGroups, kTagCall, kBeginResend, kCheckEpoch, kReportWitnessed,
+      kExpectDirectory, kSetNameFlags,
       // Filehandles and reads.
       kAccess, kCommit, kGetAttr, kGetFh, kLookup, kLookupP, kPutFh, kPutRootFh, kRead, kReadDir,
-      kReadLink, kRestoreFh, kSaveFh, kSeek, kVerify, kDescribeNamespace, kListReferrals,
+      kReadLink, kRestoreFh, kSaveFh, kSeek, kVerify, kDescribeNamespace, kListReferrals, kGetXattr,
+      kListXattrs,
       // Opens, locks and delegations.
       kOpen, kClose, kFreeStateid, kTestStateid, kLock, kLockT, kLockU, kLockTransfer, kDelegReturn,
       kWantDelegation, kHandOver, kFileGet, kRangeGet, kRangeRead, kRangeReturn, kWindowGet,
       // Caches.
       kAcknowledgeChanges, kCacheDirectory, kLeaseRecord, kListChangedFiles, kListChanges,
-      kWatchData,
+      kLeaseEntries, kWatchData,
       // Processes.
       kFenceDead, kListBlockers, kListDisconnected, kRegisterProcess, kReportLocalWait,
       kReportWaits};

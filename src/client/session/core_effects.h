@@ -24,6 +24,8 @@ class CoreEffects {
   virtual void drop_connection() = 0;
   /// Whether the current connection was made with another effective user ID than the first.
   [[nodiscard]] virtual bool has_user_changed() const { return false; }
+  /// Whether the caller will learn of a failover without the core's probes.
+  [[nodiscard]] virtual bool expects_failover_notice() const { return false; }
   virtual void report_event(const Event& event) = 0;
   /// Only with `CoreOptions::may_revoke_processes`.
   virtual void revoke_process(uint32_t /*process_id*/) {}
@@ -38,16 +40,23 @@ class CoreEffects {
   /// The core has opened its first file, or has just passed its first mutation to `send_record`.
   /// That record must not be transmitted earlier.
   virtual void record_group_use(const std::string& /*server_scope*/) {}
+  /// The client's changes no longer expire after kChangeWindow. Precedes the first that does not.
+  virtual void record_unbounded_changes() {}
 };
+
+/// If a lock in another group may guard it, a change of a client that can be proven dead takes
+/// effect within this time of its transmission, or not at all.
+inline constexpr std::chrono::seconds kChangeWindow{5};
 
 struct SharedState;
 
 /// What a process of this host has left behind.
-struct DeathProof {
+struct ProcessExitProof {
   std::string token;  ///< The instance token of wire/process_types.h.
   /// The groups in which it has opened or changed files, as indexes of this client's cores; empty
   /// if there was only one.
   std::vector<uint32_t> group_indexes;
+  bool has_bounded_changes = false;  ///< See kChangeWindow.
 };
 
 struct CoreOptions {
@@ -60,10 +69,11 @@ struct CoreOptions {
   bool use_delegations = true;
   bool may_revoke_processes = false;
   bool wants_change_reports = false;
+  bool reports_acls = true;
   bool serves_other_processes = false;
   uint64_t process_secret = 0;  ///< For REGISTER_PROCESS. If 0, that is not sent.
   /// Succeeds if the client with this public name is proven dead. May add cores, and may be empty.
-  std::function<std::optional<DeathProof>(std::string_view name)> prove_death;
+  std::function<std::optional<ProcessExitProof>(std::string_view name)> verify_process_exit;
   /// If positive, the core probes the server after half this much silence, or a quarter while a
   /// call is unanswered. It drops the connection another half later, so that the caller can try
   /// another address. Silence counts only while a file is open or a call is in flight.

@@ -34,7 +34,7 @@ void Session::release_dead_clients(Reply& reply) {
   std::vector<std::string_view> names;
   if (!reply.take_result(names) || names.size() > nfs::ListDisconnectedArgs::kMaxNameCount) return;
   for (const std::string_view name : names) {
-    if (auto proof = context_.options.prove_death(name))
+    if (auto proof = context_.options.verify_process_exit(name))
       listener_.release_dead_client(std::move(*proof));
   }
 }
@@ -42,8 +42,8 @@ void Session::release_dead_clients(Reply& reply) {
 void Session::check_for_dead_clients(const Request& refused_request) {
   if (!first_refusal_time_) first_refusal_time_ = refused_request.send_time;
   if (context_.now < std::min(*first_refusal_time_, refused_request.send_time) + kMinParkedTime ||
-      context_.now < last_death_check_time_ + kMinCheckInterval || !context_.options.prove_death ||
-      !has_extensions()) {
+      context_.now < last_death_check_time_ + kMinCheckInterval ||
+      !context_.options.verify_process_exit || !has_extensions()) {
     return;
   }
   last_death_check_time_ = context_.now;

@@ -52,6 +52,8 @@ constexpr std::pair<Status, int> kStatusErrnos[] = {
     {Status::kLockNotSupp, ENOLCK},
     {Status::kDeadlock, EDEADLK},
     {Status::kFileOpen, EBUSY},
+    {Status::kNoXattr, ENODATA},
+    {Status::kXattr2Big, E2BIG},
     {Status::kReqTooBig, ENAMETOOLONG},
     {Status::kTooManyOps, ENAMETOOLONG},
 };

@@ -107,7 +107,8 @@ class Request : public std::enable_shared_from_this<Request> {
   Cancellation* cancellation = nullptr;  ///< Must be valid while the session has the request.
   uint32_t minor_version = 1;
   uint32_t retry_count = 0;
-  TimePoint send_time;  ///< Of the first transmission of the latest attempt.
+  uint32_t late_count = 0;  ///< Consecutive attempts that the server executed after kChangeWindow.
+  TimePoint send_time;      ///< Of the first transmission of the latest attempt.
   /// Since when the application's call has waited for nothing but recalls, its own or those of the
   /// calls before it. If absent, the next transmission sets it.
   std::optional<TimePoint> wait_start_time;

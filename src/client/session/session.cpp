@@ -79,6 +79,11 @@ size_t Session::get_operation_budget(size_t argument_size, size_t result_size) c
                    divide(limits_.max_cached_response_size, kReplyOverhead, result_size)});
 }
 
+void Session::expect_new_primary() {
+  if (session_id_) discard_session();
+  may_resume_ = was_ever_ready_;
+}
+
 void Session::handle_connect() {
   if (phase_ == Phase::kAborted) return;
   is_dormant_ = false;
@@ -91,6 +96,7 @@ void Session::handle_connect() {
 void Session::handle_disconnect() {
   if (phase_ == Phase::kAborted) return;
   phase_ = Phase::kDisconnected;
+  may_resume_ = false;
   const bool was_setup_call_pending = std::exchange(setup_handler_, nullptr) != nullptr;
   silence_.end_probe();
   context_.timers.cancel_timer(setup_timer_);
@@ -182,15 +188,28 @@ void Session::encode_call_age(Slot& slot, Request& request) {
       nfs::SetCallAgeArgs{static_cast<uint32_t>(std::min<int64_t>(age / 1ms, UINT32_MAX))});
 }
 
+TimePoint Session::select_deadline(Slot& slot, const Request& request) {
+  const TimePoint lock_deadline = listener_.get_write_deadline();
+  const TimePoint deadline = std::min(lock_deadline, start_effect_window(request));
+  if (lock_deadline == TimePoint::max() || !listener_.has_change_window()) return deadline;
+  // One late attempt can be due to an outage, or to an old sample of the server's clock.
+  if (request.late_count >= 2 || !has_extensions()) {
+    listener_.end_change_window();
+    return deadline;
+  }
+  slot.has_change_window = context_.now + kChangeWindow < deadline;
+  return std::min(deadline, context_.now + kChangeWindow);
+}
+
 void Session::encode_call_context(Slot& slot, Request& request) {
-  slot.has_groups = slot.has_call_age = slot.has_deadline = false;
+  slot.has_groups = slot.has_call_age = slot.has_deadline = slot.has_change_window = false;
   if (request.priority == Priority::kRecovery) return;
   const auto& groups =
       (request.credentials ? request.credentials : default_credentials_)->all_groups;
   slot.has_groups = groups && has_extensions();
   if (slot.has_groups) slot.call.add_operations(*groups);
   encode_call_age(slot, request);
-  const TimePoint deadline = std::min(listener_.get_write_deadline(), start_effect_window(request));
+  const TimePoint deadline = select_deadline(slot, request);
   slot.has_deadline = deadline != TimePoint::max() && has_extensions();
   if (!slot.has_deadline) return;
   slot.server_deadline_ns = context_.now < deadline ? server_clock_.convert_deadline(deadline) : 0;
@@ -203,7 +222,9 @@ void Session::decode_call_context(const Slot& slot, Reply& reply) {
   int64_t server_time_ns = 0;
   const bool has_sample = slot.has_deadline && reply.take_result(server_time_ns);
   if (has_sample) server_clock_.add_sample(server_time_ns, context_.now);
-  end_effect_window(*slot.request, has_sample && server_time_ns >= slot.server_deadline_ns);
+  const bool was_late = has_sample && server_time_ns >= slot.server_deadline_ns;
+  slot.request->late_count = was_late && slot.has_change_window ? slot.request->late_count + 1 : 0;
+  end_effect_window(*slot.request, was_late);
 }
 
 void Session::send_request(std::shared_ptr<Request> request) {
@@ -292,13 +313,8 @@ void Session::handle_slot_reply(uint32_t slot_index, Status status, Reply& reply
     const uint64_t position = reply.take_durable_position();
     if (is_epoch_current_) durable_position_ = std::max(durable_position_, position);
   }
-  if (has_feature(nfs::kFeatureChangeReports)) {
-    // Before the reply is handled, so that no grant in it is used without the notice.
-    if ((sequence.status_flags & nfs::kSequenceFilesChanged) != 0) ++change_notices_.count;
-    if ((sequence.status_flags & nfs::kSequenceWatchTriggered) != 0) {
-      context_.effects.report_changed_files(context_.options.group_index);
-    }
-  }
+  // Before the reply is handled, so that no grant in it is used without the notice.
+  if (context_.options.wants_change_reports) handle_change_flags(sequence.status_flags);
 
   Slot& slot = slots_[slot_index];
   ++slot.sequence_id;
@@ -330,6 +346,20 @@ void Session::handle_slot_reply(uint32_t slot_index, Status status, Reply& reply
   if ((sequence.status_flags & kBackchannelFlags) != 0 && is_ready() && setup_handler_ == nullptr &&
       context_.now >= last_bind_time_ + kMinRebindInterval) {
     bind_connection();
+  }
+}
+
+void Session::handle_change_flags(uint32_t status_flags) {
+  const bool has_notice = (status_flags & nfs::kSequenceHasNoNotice) == 0;
+  const bool has_lease = (status_flags & nfs::kSequenceHasChangeLease) != 0;
+  if (!has_lease) ++change_notices_.recall_count;
+  // A server without the feature forwards no notice, so each of its replies counts as one.
+  const bool has_leases = has_feature(nfs::kFeatureChangeLeases);
+  if (has_notice) listener_.end_other_change_leases(/*renews_leases=*/has_leases);
+  if (!has_feature(nfs::kFeatureChangeReports)) return;
+  if ((status_flags & nfs::kSequenceFilesChanged) != 0) ++change_notices_.count;
+  if ((status_flags & nfs::kSequenceWatchTriggered) != 0 || (has_notice && has_leases)) {
+    context_.effects.report_changed_files(context_.options.group_index);
   }
 }
 
@@ -399,11 +429,13 @@ bool Session::defer_until_reply(const std::vector<nfs::ReferringCallList>& calls
 
 Status Session::check_callback_session(const nfs::SessionId& session_id) const {
   if (session_id == session_id_) return Status::kOk;
-  // The callback can overtake the reply to CREATE_SESSION.
-  return setup_handler_ == &Session::handle_create_reply ? Status::kDelay : Status::kBadSession;
+  // The callback can overtake the reply that creates the session.
+  const bool is_creating = setup_handler_ == &Session::handle_create_reply ||
+                           setup_handler_ == &Session::handle_resume_reply;
+  return is_creating ? Status::kDelay : Status::kBadSession;
 }
 
-void Session::note_unrecorded_changes() {
+void Session::record_unrecorded_changes() {
   if (!has_feature(nfs::kFeatureChangeReports)) return;
   ++change_notices_.gap_count;
   ++change_notices_.count;
@@ -432,9 +464,9 @@ TimePoint Session::get_probe_time() const {
   const Duration failover_timeout = context_.options.failover_timeout;
   // Without an open file, a call or a recovery record, nobody waits for this client to notice a
   // failover.
+  const bool has_state = listener_.has_open_files() || silence_.awaits_required_progress();
   if (failover_timeout <= Duration::zero() ||
-      !(listener_.has_open_files() || has_calls_in_flight() ||
-        silence_.awaits_required_progress())) {
+      (!has_calls_in_flight() && (!has_state || context_.effects.expects_failover_notice()))) {
     return lease_.get_next_renewal_time();
   }
   // A caller that waits should reach the successor as soon as that serves.

@@ -13,6 +13,7 @@
 #include "client/session/silence_monitor.h"
 #include "client/session/slot_table.h"
 #include "client/session/timer_queue.h"
+#include "client/session/witnessed_entries.h"
 #include "wire/epoch_types.h"
 #include "wire/extensions.h"
 #include "wire/volume_types.h"
@@ -36,8 +37,8 @@ class SessionListener {
  public:
   virtual ~SessionListener() = default;
   /// The server has no state for this client: a new epoch has begun.
-  virtual void forget_server_state() = 0;
-  /// Follows `forget_server_state`. Reclaim the state with kRecovery requests, then call
+  virtual void erase_server_state() = 0;
+  /// Follows `erase_server_state`. Reclaim the state with kRecovery requests, then call
   /// `Session::complete_reclaim`.
   virtual void start_reclaim() = 0;
   /// The client's state is revoked and cannot be reclaimed.
@@ -46,10 +47,17 @@ class SessionListener {
   /// When the locks that the client has on other servers stop being certain, or the maximum. One of
   /// them may guard any write.
   [[nodiscard]] virtual TimePoint get_write_deadline() = 0;
+  /// Another server may have recalled its change lease through this one. With `renews_leases`, the
+  /// application is told, so that it gets those leases again.
+  virtual void end_other_change_leases(bool renews_leases) = 0;
+  /// Whether the client's changes expire after kChangeWindow.
+  [[nodiscard]] virtual bool has_change_window() const = 0;
+  /// Ends that, in all groups.
+  virtual void end_change_window() = 0;
   /// False while no request may release state.
   [[nodiscard]] virtual bool may_release_state() const = 0;
   /// The server has state of the process that `proof` is about.
-  virtual void release_dead_client(DeathProof proof) = 0;
+  virtual void release_dead_client(ProcessExitProof proof) = 0;
   /// No session can be established with this server.
   virtual void handle_fatal_error(const Error& error) = 0;
 };
@@ -61,11 +69,14 @@ class Session {
  public:
   Session(CoreContext& context, SessionListener& listener);
 
+  /// The next connection leads to a server instance that this client has not used yet, and that has
+  /// RESUME_SESSION.
+  void expect_new_primary();
   void handle_connect();
   void handle_disconnect();
   /// `reader` is positioned after the message prefix.
   void handle_reply(uint32_t xid, XdrReader& reader);
-  void note_received_record() { silence_.record_progress(context_.now); }
+  void record_input() { silence_.record_progress(context_.now); }
   [[nodiscard]] TimePoint get_last_receive_time() const { return silence_.get_last_receive_time(); }
   void drop_connection();
   void handle_timer();
@@ -85,6 +96,10 @@ class Session {
   /// Encodes and sends queued requests while slots are free.
   void dispatch_requests();
   void complete_reclaim();
+  /// The request that `complete_reclaim` submits. Its operations may end the last compound of the
+  /// reclaim instead. They have `kReclaimCompletionSize` results.
+  [[nodiscard]] std::shared_ptr<Request> make_reclaim_completion();
+  static constexpr size_t kReclaimCompletionSize = 3;
   /// The requests, queued or in flight, from kUrgent to `last_priority`.
   [[nodiscard]] size_t count_requests(Priority last_priority = Priority::kNormal) const;
   /// Not 0, and distinct from those of other instances of this client.
@@ -98,6 +113,10 @@ class Session {
                          std::function<void()> action);
   /// The status for a CB_SEQUENCE that names `session_id`.
   [[nodiscard]] nfs::Status check_callback_session(const nfs::SessionId& session_id) const;
+  /// Returns the result of CB_WITNESS.
+  [[nodiscard]] bool witness_entry(const nfs::CallbackWitnessArgs& args) {
+    return is_epoch_current_ && witnessed_entries_.add_entry(*server_epoch_, args);
+  }
 
   [[nodiscard]] bool is_lease_valid() const;
   /// Runs `action` once the lease is valid, or the session is aborted; at once if it is now.
@@ -138,7 +157,7 @@ class Session {
   [[nodiscard]] bool has_feature(nfs::Features feature) const { return (features_ & feature) != 0; }
   [[nodiscard]] ChangeNotices& get_change_notices() { return change_notices_; }
   /// Call when a file has been open while the server had no state for it.
-  void note_unrecorded_changes();
+  void record_unrecorded_changes();
   /// The most locks that the server takes from this client.
   [[nodiscard]] size_t get_max_lock_count() const { return max_lock_count_; }
   [[nodiscard]] nfs::ClientId get_client_id() const { return client_id_; }
@@ -148,6 +167,7 @@ class Session {
   [[nodiscard]] uint32_t get_max_io_size() const { return max_io_size_; }
   [[nodiscard]] EncodedCredentials encode_credentials(const Caller& caller) const;
 
+  static constexpr uint32_t kMaxSlotCount = 1024;
   static constexpr uint32_t kCallbackProgram = 0x40000000;
   static constexpr uint32_t kCallbackSlotCount = 64;
   static constexpr uint32_t kMaxCallbackOperationCount = 64;
@@ -169,7 +189,6 @@ class Session {
     std::shared_ptr<Request> request;
   };
 
-  static constexpr uint32_t kMaxSlotCount = 1024;
   /// The low bits of an XID are its slot index, or kMaxSlotCount for a call outside the session.
   static constexpr uint32_t kXidIndexCount = 2 * kMaxSlotCount;
 
@@ -177,6 +196,8 @@ class Session {
   void begin_call(CallBuilder& builder, uint32_t xid, const EncodedCredentials& caller,
                   uint32_t minor_version = 1);
   void encode_call_context(Slot& slot, Request& request);
+  /// Returns when a mutation in the call that is being sent must expire, or the maximum.
+  TimePoint select_deadline(Slot& slot, const Request& request);
   void encode_call_age(Slot& slot, Request& request);
   /// Sets and returns the `effect_deadline` of an attempt that is being sent, or the maximum.
   TimePoint start_effect_window(const Request& request);
@@ -193,8 +214,13 @@ class Session {
   /// Asks the server about the unresolved calls, then calls `on_done` unless the session ends
   /// first.
   void resolve_calls(std::function<void()> on_done);
+  /// Adds a FIND_CALL for each of the first `max_count` unresolved calls, and returns their number.
+  size_t encode_call_queries(CallBuilder& builder, size_t max_count) const;
+  /// Resolves those calls. Returns false at the first result that is an error.
+  bool decode_call_queries(Reply& reply, size_t count);
   void abandon_resolution();
   void update_lease_state();
+  void handle_change_flags(uint32_t status_flags);
   /// `reply` is at the result of LIST_DISCONNECTED.
   void release_dead_clients(Reply& reply);
   void check_for_dead_clients(const Request& refused_request);
@@ -204,7 +230,8 @@ class Session {
   [[nodiscard]] Duration get_silence_timeout() const;
 
   template <typename Args>
-  void send_setup_call(const Args& args, void (Session::*handler)(Reply&));
+  void send_setup_call(const Args& args, void (Session::*handler)(Reply&),
+                       Request* continuation = nullptr);
   void handle_setup_reply(nfs::Status status, Reply& reply);
   void start_setup();
   void retry_setup(nfs::Status status);
@@ -212,8 +239,14 @@ class Session {
   void handle_bind_reply(Reply& reply);
   void handle_namespace_reply(Reply& reply);
   void refuse_other_store();
+  [[nodiscard]] nfs::ExchangeIdArgs make_exchange_args() const;
+  /// Returns false if the server is refused.
+  bool adopt_client_id(const nfs::ExchangeIdResult& result);
+  /// Returns true if the server has no state of this client, and the recovery is yet to start.
+  bool adopt_session(const nfs::CreateSessionResult& result);
   void handle_exchange_reply(Reply& reply);
   void handle_create_reply(Reply& reply);
+  void handle_resume_reply(Reply& reply);
   void handle_destroy_session_reply(Reply& reply);
   void handle_destroy_client_reply(Reply& reply);
   void start_recovery();
@@ -235,6 +268,7 @@ class Session {
   std::optional<nfs::ServerEpoch> server_epoch_;
   uint64_t durable_position_ = 0;  // The highest one that the server has reported in that epoch.
   bool is_epoch_current_ = false;  // The server of this client ID has returned `server_epoch_`.
+  WitnessedEntries witnessed_entries_;
   bool is_other_store_reported_ = false;
   bool is_server_rangefs_ = false;
   ChangeNotices change_notices_;
@@ -251,6 +285,8 @@ class Session {
   uint32_t xid_serial_ = 0;
   uint32_t setup_xid_ = 0;
   void (Session::*setup_handler_)(Reply&) = nullptr;
+  bool may_resume_ = false;                  // The next setup call can be RESUME_SESSION.
+  std::shared_ptr<Request> resume_request_;  // The rest of that compound.
   TimerQueue::Key setup_timer_;
   TimePoint last_bind_time_;
   TimePoint connect_time_;

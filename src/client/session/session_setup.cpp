@@ -22,6 +22,24 @@ constexpr uint32_t kMaxCallbackSize = 16384;
 /// Upper bound on the rest of a READ or WRITE message.
 constexpr uint32_t kIoOverhead = 1024;
 constexpr uint32_t kIoAlignment = 4096;
+/// The FIND_CALLs in the compound of the negotiation.
+constexpr size_t kMaxEarlyQueryCount = 64;
+
+/// Without the client ID and its sequence ID.
+nfs::CreateSessionArgs make_create_args() {
+  return {.flags = nfs::kSessionBindBackchannel,
+          .fore_channel = {.max_request_size = kMaxRecordSize,
+                           .max_response_size = kMaxRecordSize,
+                           .max_cached_response_size = kMaxCachedReplySize,
+                           .max_operations = kMaxOperationCount,
+                           .max_requests = Session::kMaxSlotCount},
+          .back_channel = {.max_request_size = kMaxCallbackSize,
+                           .max_response_size = kMaxCallbackSize,
+                           .max_operations = Session::kMaxCallbackOperationCount,
+                           .max_requests = Session::kCallbackSlotCount},
+          .callback_program = Session::kCallbackProgram,
+          .callback_security = {nfs::CallbackSecurity{}}};
+}
 
 }  // namespace
 
@@ -36,16 +54,20 @@ class Session::Negotiation : public Request {
     builder.add_operations(nfs::ExtensionsArgs{
         nfs::kAllFeatures &
         ~(session_.context_.options.may_revoke_processes ? 0 : nfs::kFeatureProcessRevocation) &
-        ~(options.wants_change_reports ? 0 : nfs::kFeatureChangeReports)});
+        ~(options.reports_acls ? 0 : nfs::kFeatureAcls) &
+        ~(options.wants_change_reports ? 0
+                                       : nfs::kFeatureChangeReports | nfs::kFeatureChangeLeases)});
     builder.add_operations(nfs::SetDeadlineArgs{});  // For its result, the server's time.
     if (options.process_secret != 0) {
       builder.add_operations(
           nfs::RegisterProcessArgs{options.process_secret, options.serves_other_processes});
       // Not after a restart, when all other clients are disconnected too.
-      lists_disconnected_ = options.prove_death && !session_.was_ever_ready_;
+      lists_disconnected_ = options.verify_process_exit && !session_.was_ever_ready_;
       if (lists_disconnected_) builder.add_operations(nfs::ListDisconnectedArgs{});
     }
-    builder.add_operations(nfs::CheckEpochArgs{session_.server_epoch_, session_.durable_position_});
+    builder.add_operations(nfs::CheckEpochArgs{session_.server_epoch_, session_.durable_position_},
+                           session_.witnessed_entries_.get_report());
+    query_count_ = session_.encode_call_queries(builder, kMaxEarlyQueryCount);
     return true;
   }
   void handle_reply(Reply& reply) override {
@@ -57,7 +79,10 @@ class Session::Negotiation : public Request {
       }
       session_.features_ = result.features;
       session_.change_notices_.is_supported = session_.has_feature(nfs::kFeatureChangeReports);
-      if (session_.listener_.has_open_files()) session_.note_unrecorded_changes();
+      session_.change_notices_.has_leases = session_.has_feature(nfs::kFeatureChangeLeases);
+      // The server has no notice from before this client ID.
+      session_.listener_.end_other_change_leases(/*renews_leases=*/true);
+      if (session_.listener_.has_open_files()) session_.record_unrecorded_changes();
       session_.max_lock_count_ = result.max_lock_count;
     }
     if (int64_t server_time_ns = 0; reply.take_result(server_time_ns)) {
@@ -71,6 +96,9 @@ class Session::Negotiation : public Request {
       session_.durable_position_ = 0;
       session_.is_epoch_current_ = true;
     }
+    if (reply.take_result()) session_.witnessed_entries_.clear_entries();
+    // After an error, `start_recovery` asks again.
+    session_.decode_call_queries(reply, query_count_);
     session_.start_recovery();
   }
   void handle_failure(const Error& /*error*/) override { session_.start_recovery(); }
@@ -78,6 +106,7 @@ class Session::Negotiation : public Request {
  private:
   Session& session_;
   bool lists_disconnected_ = false;
+  size_t query_count_ = 0;
 };
 
 /// Ends reclaim (RFC 8881 section 18.51) and fetches the lease period and the I/O limits.
@@ -125,12 +154,14 @@ class Session::ReclaimCompletion : public Request {
 };
 
 template <typename Args>
-void Session::send_setup_call(const Args& args, void (Session::*handler)(Reply&)) {
+void Session::send_setup_call(const Args& args, void (Session::*handler)(Reply&),
+                              Request* continuation) {
   CallBuilder builder;
   setup_xid_ = allocate_xid(kMaxSlotCount);
   setup_handler_ = handler;
   begin_call(builder, setup_xid_, nullptr);
   builder.add_operations(args);
+  if (continuation != nullptr) continuation->encode(builder);
   ++context_.statistics.message_count;
   context_.effects.send_record(std::as_bytes(std::span{builder.finish_call()}));
 }
@@ -148,15 +179,21 @@ void Session::start_setup() {
   if (namespace_handler_) {
     return send_setup_call(nfs::DescribeNamespaceArgs{}, &Session::handle_namespace_reply);
   }
+  if (std::exchange(may_resume_, false)) {
+    resume_request_ = std::make_shared<Negotiation>(*this);
+    return send_setup_call(nfs::ResumeSessionArgs{make_exchange_args(), make_create_args()},
+                           &Session::handle_resume_reply, resume_request_.get());
+  }
+  send_setup_call(make_exchange_args(), &Session::handle_exchange_reply);
+}
+
+nfs::ExchangeIdArgs Session::make_exchange_args() const {
   // The name declares that this client writes through, so the server sends no CB_GETATTR.
-  send_setup_call(
-      nfs::ExchangeIdArgs{
-          .verifier = std::bit_cast<nfs::Verifier>(verifier_),
+  return {.verifier = std::bit_cast<nfs::Verifier>(verifier_),
           .owner = context_.options.client_owner,
           .flags = nfs::kExchangeSupportsReferrals | nfs::kExchangeUseNonPnfs,
           .implementation = nfs::ImplementationId{.domain = kImplementationDomain,
-                                                  .name = RANGEFS_NAME_AND_VERSION}},
-      &Session::handle_exchange_reply);
+                                                  .name = RANGEFS_NAME_AND_VERSION}};
 }
 
 void Session::handle_namespace_reply(Reply& reply) {
@@ -237,12 +274,13 @@ void Session::refuse_other_store() {
                                            [this] { drop_connection(); });
 }
 
-void Session::handle_exchange_reply(Reply& reply) {
-  nfs::ExchangeIdResult result;
-  if (!reply.take_result(result)) return retry_setup(reply.get_status());
+bool Session::adopt_client_id(const nfs::ExchangeIdResult& result) {
   if (epoch_ != 0 && result.server_scope != server_scope_) {
     // The scope of a rangefs server is its store ID. The root group's referrals name the others'.
-    if (is_server_rangefs_ && context_.options.group_index == 0) return refuse_other_store();
+    if (is_server_rangefs_ && context_.options.group_index == 0) {
+      refuse_other_store();
+      return false;
+    }
     // RFC 8881 section 8.4.2.1: state can be reclaimed only within one server scope.
     listener_.handle_revocation();
   }
@@ -254,51 +292,69 @@ void Session::handle_exchange_reply(Reply& reply) {
     needs_reclaim_ = true;
   }
   client_id_ = result.client_id;
-
-  const nfs::ChannelAttributes fore_channel{.max_request_size = kMaxRecordSize,
-                                            .max_response_size = kMaxRecordSize,
-                                            .max_cached_response_size = kMaxCachedReplySize,
-                                            .max_operations = kMaxOperationCount,
-                                            .max_requests = kMaxSlotCount};
-  const nfs::ChannelAttributes back_channel{.max_request_size = kMaxCallbackSize,
-                                            .max_response_size = kMaxCallbackSize,
-                                            .max_operations = kMaxCallbackOperationCount,
-                                            .max_requests = kCallbackSlotCount};
-  send_setup_call(nfs::CreateSessionArgs{.client_id = client_id_,
-                                         .sequence_id = result.sequence_id,
-                                         .flags = nfs::kSessionBindBackchannel,
-                                         .fore_channel = fore_channel,
-                                         .back_channel = back_channel,
-                                         .callback_program = kCallbackProgram,
-                                         .callback_security = {nfs::CallbackSecurity{}}},
-                  &Session::handle_create_reply);
+  return true;
 }
 
-void Session::handle_create_reply(Reply& reply) {
-  nfs::CreateSessionResult result;
-  if (!reply.take_result(result)) return retry_setup(reply.get_status());
+bool Session::adopt_session(const nfs::CreateSessionResult& result) {
   session_id_ = result.session_id;
   limits_ = result.fore_channel;
   limits_.max_requests = std::min(limits_.max_requests, kMaxSlotCount);
   phase_ = Phase::kBound;
   silence_.reset_timeout();
-  if (!needs_reclaim_) return resolve_calls([this] { enter_ready_state(); });
+  if (!needs_reclaim_) {
+    resolve_calls([this] { enter_ready_state(); });
+    return false;
+  }
   ++epoch_;
   // A timer of the previous recovery may have queued a RECLAIM_COMPLETE since its session ended.
   queue_.erase_requests(Priority::kRecovery);
   features_ = 0;
   is_epoch_current_ = false;
   server_clock_ = {};
-  listener_.forget_server_state();
+  listener_.erase_server_state();
+  return true;
+}
+
+void Session::handle_exchange_reply(Reply& reply) {
+  nfs::ExchangeIdResult result;
+  if (!reply.take_result(result)) return retry_setup(reply.get_status());
+  if (!adopt_client_id(result)) return;
+  nfs::CreateSessionArgs args = make_create_args();
+  args.client_id = client_id_;
+  args.sequence_id = result.sequence_id;
+  send_setup_call(args, &Session::handle_create_reply);
+}
+
+void Session::handle_create_reply(Reply& reply) {
+  nfs::CreateSessionResult result;
+  if (!reply.take_result(result)) return retry_setup(reply.get_status());
+  if (!adopt_session(result)) return;
   if (!is_server_rangefs_) return start_recovery();
   submit(std::make_shared<Negotiation>(*this));
+}
+
+void Session::handle_resume_reply(Reply& reply) {
+  const std::shared_ptr<Request> negotiation = std::move(resume_request_);
+  nfs::ResumeSessionResult result;
+  // The separate calls know what to do about each error.
+  if (!reply.take_result(result)) return start_setup();
+  if ((result.sequence.status_flags & nfs::kSequenceHasDurablePosition) != 0) {
+    reply.take_durable_position();
+  }
+  if (!adopt_client_id(result.exchange)) return;
+  ++slots_[slots_.find_free_index()].sequence_id;
+  if (adopt_session(result.create)) negotiation->handle_reply(reply);
 }
 
 void Session::start_recovery() {
   resolve_calls([this] { listener_.start_reclaim(); });
 }
 
-void Session::complete_reclaim() { submit(std::make_shared<ReclaimCompletion>(*this)); }
+void Session::complete_reclaim() { submit(make_reclaim_completion()); }
+
+std::shared_ptr<Request> Session::make_reclaim_completion() {
+  return std::make_shared<ReclaimCompletion>(*this);
+}
 
 void Session::enter_ready_state() {
   was_ever_ready_ = true;

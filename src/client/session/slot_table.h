@@ -15,6 +15,7 @@ struct Slot {
   bool has_groups = false;         ///< The call has a SET_GROUPS.
   bool has_call_age = false;       ///< The call has a SET_CALL_AGE.
   bool has_deadline = false;       ///< The call has a SET_DEADLINE.
+  bool has_change_window = false;  ///< Its deadline is that of kChangeWindow.
   int64_t server_deadline_ns = 0;  ///< Its argument.
   uint64_t call_serial = 0;        ///< Of the TAG_CALL in the call, or 0.
   std::shared_ptr<Request> request;

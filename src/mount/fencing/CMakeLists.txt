@@ -1,1 +1,1 @@
-rangefs_add_library(mount_fencing rangefs_mount_coherence)
+rangefs_add_library(mount_fencing rangefs_mount_inodes)

@@ -13,12 +13,13 @@
 #include <iterator>
 #include <sstream>
 
+#include "base/process_status.h"
+
 namespace rangefs::mount {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
 constexpr mode_t kDirectoryMode = 0755;
 constexpr mode_t kStateMode = 0644;
 /// The first line of a state file has one of these flags, and then inode numbers.
@@ -40,12 +41,6 @@ bool is_writable_only_by(const fs::path& directory, uid_t user_id) {
 
 std::string get_entry_path(dev_t device) {
   return fmt::format("/sys/class/bdi/{}:{}", major(device), minor(device));
-}
-
-std::string read_boot_id() {
-  std::string boot_id;
-  std::ifstream{kBootIdPath} >> boot_id;
-  return boot_id;
 }
 
 tl::unexpected<std::string> make_record_error(std::string_view path, std::string_view reason) {

@@ -14,6 +14,8 @@ uint64_t get_file_handle(const fuse_in_header& header) {
       const auto& arguments = get_arguments<fuse_setattr_in>(header);
       return (arguments.valid & FATTR_FH) != 0 ? arguments.fh : 0;
     }
+    case FUSE_COPY_FILE_RANGE:
+      return get_arguments<fuse_copy_file_range_in>(header).fh_out;
     case FUSE_READ:
     case FUSE_WRITE:
     case FUSE_FSYNC:
@@ -79,6 +81,9 @@ RequestKind get_kind(const fuse_in_header& header) {
       return (get_arguments<fuse_setattr_in>(header).valid & FATTR_SIZE) != 0
                  ? RequestKind::kChange
                  : RequestKind::kAttributeChange;
+    case FUSE_SETXATTR:
+    case FUSE_REMOVEXATTR:
+      return RequestKind::kAttributeChange;
     default:
       return RequestKind::kChange;
   }
@@ -90,9 +95,16 @@ FenceRequest classify_request(const fuse_in_header& header) {
   return {.kind = get_kind(header),
           .id = header.unique,
           .thread_id = static_cast<pid_t>(header.pid),
-          .node_id = header.nodeid,
+          .node_id = header.opcode == FUSE_COPY_FILE_RANGE
+                         ? get_arguments<fuse_copy_file_range_in>(header).nodeid_out
+                         : header.nodeid,
           .file_handle = get_file_handle(header),
-          .is_name_lookup = header.opcode == FUSE_LOOKUP};
+          .is_name_lookup = header.opcode == FUSE_LOOKUP,
+          .may_be_barrier = header.opcode == FUSE_REMOVEXATTR,
+          .closing_owner_id = header.opcode == FUSE_FLUSH
+                                  ? std::optional{get_arguments<fuse_flush_in>(header).lock_owner}
+                                  : std::nullopt,
+          .ends_description = header.opcode == FUSE_RELEASE};
 }
 
 }  // namespace rangefs::mount

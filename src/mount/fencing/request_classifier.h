@@ -2,7 +2,8 @@
 
 #include <linux/fuse.h>
 
-#include "mount/fencing/mount_fence.h"
+#include "mount/process/posix_names.h"
+#include "posix/fencing/mount_fence.h"
 
 namespace rangefs::mount {
 

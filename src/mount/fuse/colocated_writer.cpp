@@ -1,8 +1,10 @@
 #include "mount/fuse/colocated_writer.h"
 
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <system_error>
 
 #include "base/scheduling.h"
 #include "mount/process/thread_status.h"
@@ -78,7 +80,12 @@ void ColocatedWriter::write_late_replies(TimePoint now) {
 
 void ColocatedWriter::start_polling() {
   state_ = State::kStarting;
-  if (!thread_.joinable()) thread_ = std::thread(&ColocatedWriter::run_thread, this);
+  try {
+    if (!thread_.joinable()) thread_ = std::thread(&ColocatedWriter::run_thread, this);
+  } catch (const std::system_error& error) {
+    // The state stays kStarting, so that no reply is submitted.
+    return spdlog::warn("cannot start the colocated reply thread: {}", error.what());
+  }
   state_.notify_one();
 }
 

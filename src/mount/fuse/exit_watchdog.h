@@ -4,7 +4,7 @@
 
 namespace rangefs::mount {
 
-/// A child process that lets a killed mount process finish exiting. A PageInvalidator's thread
+/// A child process that lets a killed mount process finish exiting. A KeyedExecutor's thread
 /// waits uninterruptibly for requests to the mount, and keeps /dev/fuse open while it does. Once
 /// the constructing thread has died, the child fails every request until that wait has ended.
 class ExitWatchdog {

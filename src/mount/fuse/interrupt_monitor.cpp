@@ -141,4 +141,13 @@ void InterruptMonitor::run_thread() {
   }
 }
 
+std::shared_ptr<CompletionGroup> InterruptMonitor::make_commit_reply(fuse_req_t request,
+                                                                     const client::File& file) {
+  const auto ticket = watch_request(request, InterruptPolicy::kAbandonOnKillInOutage,
+                                    file.get_node().handle.group_index);
+  return std::make_shared<CompletionGroup>([this, ticket](int error_number) {
+    if (finish_request(ticket)) fuse_reply_err(ticket.request, error_number);
+  });
+}
+
 }  // namespace rangefs::mount

@@ -8,6 +8,8 @@
 #include <mutex>
 #include <thread>
 
+#include "mount/fuse/replies.h"
+#include "posix/platform/completion_group.h"
 #include "rangefs/client.h"
 
 namespace rangefs::mount {
@@ -64,6 +66,24 @@ class InterruptMonitor {
             if (finish_request(ticket)) finish(std::move(result));
           });
   }
+
+  /// The completion of a call that has no side effect. From here on a fatal signal abandons the
+  /// request, so the call must use copies of inode and handle data.
+  template <typename Value>
+  auto make_query_callback(Ticket ticket, auto reply) {
+    return [this, ticket, reply = std::move(reply)](client::Result<Value> result) {
+      if (finish_request(ticket)) reply_result(ticket.request, std::move(result), reply);
+    };
+  }
+
+  template <typename Value>
+  auto make_query_callback(fuse_req_t request, auto reply) {
+    return make_query_callback<Value>(watch_request(request, InterruptPolicy::kAbandonOnKill),
+                                      std::move(reply));
+  }
+  /// Replies to an FSYNC or FLUSH. Their calls use no inode or handle, and can complete after the
+  /// exit of a caller that is killed while the server is unreachable.
+  std::shared_ptr<CompletionGroup> make_commit_reply(fuse_req_t request, const client::File& file);
 
  private:
   struct Entry {

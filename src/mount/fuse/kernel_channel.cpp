@@ -16,6 +16,10 @@ constexpr uint32_t kAllowSharedMappings = 1U << (36 - 32);
 /// journal/design/mount/mount-mmap.md.
 constexpr uint32_t kMinSharedMappingMinorVersion = 44;
 
+/// The protocol version of Linux 6.14. Earlier kernels use the attributes of a LOOKUP even if they
+/// have evicted an inode since they sent it.
+constexpr uint32_t kMinEvictionCounterMinorVersion = 42;
+
 KernelChannel* instance = nullptr;
 /// Added to the reply that this thread is writing, which ends with a fuse_open_out.
 thread_local uint32_t additional_open_flags = 0;
@@ -54,9 +58,12 @@ void KernelChannel::add_capabilities(fuse_init_out& init) const {
 
 ssize_t KernelChannel::read_request(int descriptor, void* buffer, size_t size,
                                     void* /*user_data*/) {
-  const ssize_t read_size = read(descriptor, buffer, size);
-  if (read_size <= 0) return read_size;
   const auto* header = static_cast<const fuse_in_header*>(buffer);
+  ssize_t read_size = 0;
+  do {
+    read_size = read(descriptor, buffer, size);
+    if (read_size <= 0) return read_size;
+  } while (header->opcode == FUSE_NOTIFY_REPLY);  // Caused by `can_invalidate_lookup`.
   instance->writer_.get_colocated_writer().record_request(
       header->unique, static_cast<pid_t>(header->pid), BootClock::now());
   if (header->opcode == FUSE_INIT) {
@@ -102,6 +109,22 @@ void KernelChannel::reply_open(fuse_req_t request, uint64_t file_handle,
 
 void KernelChannel::invalidate_attributes(fuse_ino_t node_id) {
   fuse_lowlevel_notify_inval_inode(instance->session_, node_id, /*off=*/-1, /*len=*/0);
+}
+
+bool KernelChannel::can_invalidate_lookup(fuse_ino_t node_id) {
+  if (instance->kernel_minor_version_ < kMinEvictionCounterMinorVersion) return false;
+  // Retrieves no bytes. Any other notification would make the kernel discard the reply.
+  const struct {
+    fuse_out_header header;
+    fuse_notify_retrieve_out arguments;
+  } probe{{.len = sizeof probe, .error = FUSE_NOTIFY_RETRIEVE}, {.nodeid = node_id}};
+  // Newer kernels refuse a directory with EINVAL, once they have found it.
+  return write(fuse_session_fd(instance->session_), &probe, sizeof probe) > 0 || errno == EINVAL;
+}
+
+bool KernelChannel::invalidate_range(fuse_ino_t node_id, off_t offset, off_t size) {
+  const int result = fuse_lowlevel_notify_inval_inode(instance->session_, node_id, offset, size);
+  return result == 0 || result == -ENOENT;
 }
 
 }  // namespace rangefs::mount

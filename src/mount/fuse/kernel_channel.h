@@ -39,6 +39,12 @@ class KernelChannel {
                          bool is_cached);
   /// Discards the kernel's copy of a file's attributes. Waits for no request.
   static void invalidate_attributes(fuse_ino_t node_id);
+  /// For an unanswered LOOKUP of the directory `node_id`: whether a later `invalidate_attributes`
+  /// would void the attributes of its reply, however late the caller takes them. That needs an
+  /// inode in the kernel, which can have evicted it without a FORGET yet. Request loop only.
+  [[nodiscard]] static bool can_invalidate_lookup(fuse_ino_t node_id);
+  /// See `KernelCache::invalidate_range`.
+  static bool invalidate_range(fuse_ino_t node_id, off_t offset, off_t size);
 
  private:
   ssize_t refuse_request(uint64_t unique_id, int error_number);

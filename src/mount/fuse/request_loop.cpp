@@ -20,6 +20,10 @@ constexpr std::chrono::microseconds kReplyPollDuration{1000};
 /// up to this long.
 constexpr std::chrono::microseconds kDevicePollDuration{100};
 
+/// The loop is busy after this many requests without a pause. Each run ends with a poll that finds
+/// nothing, which would double the CPU time of a desktop's short runs.
+constexpr size_t kMinBusyRequestCount = 128;
+
 constexpr size_t kMaximumBatchSize = 32;
 
 }  // namespace
@@ -42,13 +46,14 @@ void RequestLoop::join_thread() {
 
 bool RequestLoop::handle_requests(fuse_buf& buffer) {
   const TimePoint start_time = BootClock::now();
-  is_busy_ = start_time < last_request_time_ + kReplyPollDuration;
+  if (start_time >= last_activity_time_ + kReplyPollDuration) run_request_count_ = 0;
   int result = 0;
   for (size_t count = 0; count < kMaximumBatchSize;) {
     result = fuse_session_receive_buf(session_, &buffer);
     if (result > 0) {
       fuse_session_process_buf(session_, &buffer);
       ++count;
+      ++run_request_count_;
       continue;
     }
     const TimePoint now = BootClock::now();
@@ -62,8 +67,10 @@ bool RequestLoop::handle_requests(fuse_buf& buffer) {
   return result > 0 || result == -EAGAIN || result == -EINTR;
 }
 
+bool RequestLoop::is_busy() const { return run_request_count_ >= kMinBusyRequestCount; }
+
 TimePoint RequestLoop::get_poll_deadline() const {
-  if (!is_busy_) return {};
+  if (!is_busy()) return {};
   return std::max(last_activity_time_ + kPollDuration, client_loop_.has_calls_in_flight()
                                                            ? last_request_time_ + kReplyPollDuration
                                                            : TimePoint{});
@@ -85,7 +92,7 @@ void RequestLoop::run_thread() {
       poll_policy_.record_work(start_time);
       last_activity_time_ = now;
       if (has_request) last_request_time_ = now;
-      may_block = !is_busy_ && !replies_.write_next_reply();
+      may_block = !is_busy() && !replies_.write_next_reply();
     } else if (replies_.write_next_reply()) {
       poll_policy_.record_work(start_time);
       may_block = false;

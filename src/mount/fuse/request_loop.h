@@ -31,6 +31,7 @@ class RequestLoop {
   void run_thread();
   /// Handles a batch of requests. Returns false if the file system is unmounted.
   bool handle_requests(fuse_buf& buffer);
+  [[nodiscard]] bool is_busy() const;
   [[nodiscard]] TimePoint get_poll_deadline() const;
 
   client::EventLoop client_loop_;
@@ -38,7 +39,7 @@ class RequestLoop {
   ReplyWriter& replies_;
   UniqueFd stop_event_;
   std::atomic<bool> is_stopping_ = false;
-  bool is_busy_ = false;  // The latest request came soon after the one before.
+  size_t run_request_count_ = 0;  // Since the latest pause.
   TimePoint last_request_time_;
   TimePoint last_activity_time_;
   PollPolicy poll_policy_;

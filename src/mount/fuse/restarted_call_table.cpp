@@ -23,6 +23,19 @@ void RestartedCallTable::add_call(const Call& call, Wait wait, std::optional<siz
   KernelChannel::invalidate_attributes(call.directory);
 }
 
+void RestartedCallTable::set_moved_target(const Call& target) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entry_by_thread_id_.find(target.thread_id);
+  if (entry != entry_by_thread_id_.end()) entry->second.moved_target = target;
+}
+
+bool RestartedCallTable::is_moved_target(const Call& lookup) {
+  if (is_empty_) return false;
+  const std::lock_guard lock(mutex_);
+  const auto entry = entry_by_thread_id_.find(lookup.thread_id);
+  return entry != entry_by_thread_id_.end() && entry->second.moved_target == lookup;
+}
+
 bool RestartedCallTable::remove_call(pid_t thread_id) {
   if (is_empty_) return false;
   const std::lock_guard lock(mutex_);

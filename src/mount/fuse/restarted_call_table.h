@@ -34,6 +34,10 @@ class RestartedCallTable {
 
   /// Call before the ESTALE reply. `call_hash` is for a system call whose end no request shows.
   void add_call(const Call& call, Wait wait, std::optional<size_t> call_hash = std::nullopt);
+  /// For the rename of `target.thread_id`, whose target directory another client has moved away.
+  /// Call after `add_call`.
+  void set_moved_target(const Call& target);
+  [[nodiscard]] bool is_moved_target(const Call& lookup);
   /// For the request that ends a call. Returns whether that call has been restarted.
   bool remove_call(pid_t thread_id);
   [[nodiscard]] bool has_call(const Call& call);
@@ -51,6 +55,7 @@ class RestartedCallTable {
     Wait wait;
     TimePoint check_time;
     std::optional<size_t> call_hash;  ///< From `read_call_hash`.
+    std::optional<Call> moved_target = {};
   };
 
   void remove_exited_threads(TimePoint now);

@@ -5,6 +5,8 @@ namespace {
 
 /// A signal ends only a revalidation of this age, so that a timer's signals do not starve the call.
 constexpr Duration kMinInterruptibleAge = std::chrono::milliseconds{100};
+/// A lock that waits for another group's outage is kept this long, which covers a failover.
+constexpr Duration kMaxOutageHoldTime = std::chrono::seconds{2};
 
 /// A revalidation can outlast the lease. Calls `finish` with 0 once the locks of `file` are within
 /// their lease deadline, or with an errno if they are lost.
@@ -25,7 +27,7 @@ void LockAcquisition::start_attempt() {
   const client::LockRequest& lock = call_.lock;
   call_.pending->reset_release_flag();
   new_ranges_ = call_.inode != nullptr && lock.type == client::LockType::kShared
-                    ? call_.inode->exclusive_locks.list_other_ranges(lock.owner.id, lock.range)
+                    ? call_.inode->locks.list_nonexclusive_ranges(lock.owner.id, lock.range)
                     : std::vector{lock.range};
   is_downgrade_ = new_ranges_ != std::vector{lock.range};
   is_local_ = !new_ranges_.empty();
@@ -68,8 +70,8 @@ void LockAcquisition::send_request(const client::LockRequest& lock, StatusCallba
         has_changes_ = true;
         is_local_ = is_local_ && *result == client::Grantor::kLocal;
         if (call_.inode != nullptr) {
-          call_.inode->exclusive_locks.record_change(lock.owner.id, lock.range,
-                                                     lock.type == client::LockType::kExclusive);
+          call_.inode->locks.record_lock_type(lock.owner.id, lock.range,
+                                              lock.type == client::LockType::kExclusive);
         }
         next(call_.pending->is_cancelled() ? EBADF : 0);
       });
@@ -88,16 +90,26 @@ void LockAcquisition::revalidate_files() {
       is_local_ && !file.is_delegated() &&
       (length == client::kToEndOfFile || inode.kernel_size.may_be_within(offset, offset + length));
   if (!is_downgrade_ && is_local_ && serial == call_.handle.validated_serial &&
-      !may_have_unreported_size && !services_.revalidator.has_pending_update()) {
+      !may_have_unreported_size && !services_.coherence.has_pending_update()) {
     return reply_grant();
   }
-  const Revalidator::Grant grant{inode.shared_from_this(),
-                                 static_cast<pid_t>(call_.lock.owner.process_id),
-                                 call_.handle.process_id, may_have_unreported_size};
+  revalidation_state_ = RevalidationState::kRunning;
+  const CacheCoherence::Grant grant{inode.shared_from_this(),
+                                    static_cast<pid_t>(call_.lock.owner.process_id),
+                                    call_.handle.process_id, may_have_unreported_size,
+                                    [weak_self = weak_from_this(), &client = services_.client] {
+                                      client.call_after(kMaxOutageHoldTime, [weak_self] {
+                                        if (const auto self = weak_self.lock())
+                                          self->release_during_outage();
+                                      });
+                                    }};
   const auto ticket =
       services_.interrupts.watch_request(call_.request, InterruptPolicy::kCancelOnSignal);
   const auto conclude = [=, this, self = shared_from_this()](int error_number) {
     if (!services_.interrupts.finish_request(ticket)) return;
+    if (revalidation_state_.exchange(RevalidationState::kIdle) == RevalidationState::kReleased) {
+      return services_.client.call_after({}, [=] { self->continue_after_release(error_number); });
+    }
     if (error_number != 0) return reply_failure(error_number);
     if (is_local_) call_.handle.validated_serial = serial;
     is_downgrade_ ? downgrade_range() : reply_grant();
@@ -110,9 +122,25 @@ void LockAcquisition::revalidate_files() {
   services_.interrupts.set_cancel_action(ticket, [finish, start_time = BootClock::now()] {
     if (BootClock::now() - start_time >= kMinInterruptibleAge) finish(EINTR);
   });
-  services_.revalidator.revalidate_files(grant, [=, &client = services_.client](int error_number) {
+  services_.coherence.revalidate_files(grant, [=, &client = services_.client](int error_number) {
     error_number == 0 ? confirm_grant(client, file, finish) : finish(error_number);
   });
+}
+
+void LockAcquisition::release_during_outage() {
+  auto expected = RevalidationState::kRunning;
+  if (!revalidation_state_.compare_exchange_strong(expected, RevalidationState::kReleased)) return;
+  release_completion_ =
+      std::make_shared<CompletionGroup>([self = shared_from_this()](int error_number) {
+        self->services_.client.call_after({}, [=] {
+          error_number == 0 ? self->start_attempt() : self->reply_failure(error_number);
+        });
+      });
+  undo_changes([completion = release_completion_] {});
+}
+
+void LockAcquisition::continue_after_release(int error_number) {
+  std::exchange(release_completion_, nullptr)->record_error(error_number);
 }
 
 void LockAcquisition::downgrade_range() {
@@ -130,7 +158,7 @@ void LockAcquisition::undo_changes(std::function<void()> next) {
   const client::LockOwner owner = call_.lock.owner;
   const auto record_change = [&](client::Range range) {
     if (call_.inode == nullptr) return;
-    call_.inode->exclusive_locks.record_change(owner.id, range, /*is_exclusive=*/false);
+    call_.inode->locks.record_lock_type(owner.id, range, /*is_exclusive=*/false);
   };
   for (const client::Range range : call_.pending->list_added_ranges()) {
     record_change(range);

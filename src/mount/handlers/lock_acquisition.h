@@ -2,9 +2,9 @@
 
 #include <fuse_lowlevel.h>
 
-#include "mount/coherence/revalidator.h"
-#include "mount/fencing/fence_filter.h"
 #include "mount/fuse/interrupt_monitor.h"
+#include "posix/coherence/cache_coherence.h"
+#include "posix/fencing/process_fence.h"
 
 namespace rangefs::mount {
 
@@ -19,8 +19,8 @@ class LockAcquisition : public std::enable_shared_from_this<LockAcquisition> {
   struct Services {
     client::Client& client;
     InterruptMonitor& interrupts;
-    Revalidator& revalidator;
-    FenceFilter& fence;
+    CacheCoherence& coherence;
+    ProcessFence& fence;
   };
   /// `inode` and `handle` are valid until the reply to `request`.
   struct Call {
@@ -29,7 +29,7 @@ class LockAcquisition : public std::enable_shared_from_this<LockAcquisition> {
     OpenHandle& handle;
     client::File file;  ///< The open through which to lock.
     client::LockRequest lock;
-    std::shared_ptr<LockOwnerTable::Request> pending;
+    std::shared_ptr<PosixLockTable::Request> pending;
   };
 
   LockAcquisition(const Services& services, Call call)
@@ -45,6 +45,10 @@ class LockAcquisition : public std::enable_shared_from_this<LockAcquisition> {
   /// Calls `next` with 0 or an errno.
   void send_request(const client::LockRequest& lock, StatusCallback next);
   void revalidate_files();
+  /// Other clients must not wait for a group that only this process uses. So the call gives back
+  /// what it has locked, and starts over after the revalidation. Both need the request loop.
+  void release_during_outage();
+  void continue_after_release(int error_number);
   /// These two need the request loop, where no new request of the owner can precede their changes.
   void downgrade_range();
   void undo_changes(std::function<void()> next);
@@ -57,6 +61,10 @@ class LockAcquisition : public std::enable_shared_from_this<LockAcquisition> {
   bool is_downgrade_ = false;
   bool is_local_ = false;  ///< Whether the library itself has granted all of `new_ranges_`.
   bool has_changes_ = false;
+  enum class RevalidationState : uint8_t { kIdle, kRunning, kReleased };
+  std::atomic<RevalidationState> revalidation_state_ = RevalidationState::kIdle;
+  /// With kReleased: ends with the later of the release and the revalidation.
+  std::shared_ptr<CompletionGroup> release_completion_;
 };
 
 }  // namespace rangefs::mount

@@ -1,1 +1,1 @@
-rangefs_add_library(mount_inodes rangefs_mount_fuse rangefs_mount_locks)
+rangefs_add_library(mount_inodes rangefs_mount_fuse)

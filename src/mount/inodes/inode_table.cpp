@@ -42,51 +42,40 @@ client::FileType get_file_type(mode_t mode) {
       std::find(kTypeBits.begin(), kTypeBits.end(), mode & S_IFMT) - kTypeBits.begin());
 }
 
-void OpenFileList::add_file(const client::File& file) {
-  const std::lock_guard lock(mutex_);
-  files_.push_back(&file);
-}
-
-void OpenFileList::remove_file(const client::File& file) {
-  const std::lock_guard lock(mutex_);
-  std::erase(files_, &file);
-}
-
-bool OpenFileList::is_empty() const {
-  const std::lock_guard lock(mutex_);
-  return files_.empty();
-}
-
-bool OpenFileList::has_lost_file() const {
-  const std::lock_guard lock(mutex_);
-  return std::any_of(files_.begin(), files_.end(), std::mem_fn(&client::File::is_lost));
-}
-
-client::File OpenFileList::get_any_file() const {
-  const std::lock_guard lock(mutex_);
-  return files_.empty() ? client::File{} : *files_.back();
-}
-
 InodeTable::InodeTable(const client::Node& root) {
   root_ = &add_reference(root);
   root_->node_id = FUSE_ROOT_ID;
 }
 
+std::shared_ptr<Inode> InodeTable::make_inode(const client::Node& node) {
+  auto inode = std::make_shared<Inode>();
+  inode->handle = node.handle;
+  inode->node_id = reinterpret_cast<fuse_ino_t>(inode.get());
+  inode->inode_number = make_inode_number(node.attributes);
+  if (node.attributes.type == client::FileType::kDirectory) {
+    inode->directory_id = node.attributes.file_id;
+    inode->has_alias = std::ranges::any_of(detached_inodes_, [&](const auto& other) {
+      return other->handle == node.handle && !other->is_disposable;
+    });
+  }
+  return inode;
+}
+
 Inode& InodeTable::add_reference(const client::Node& node) {
   const std::lock_guard lock(mutex_);
   std::shared_ptr<Inode>& inode = inodes_[std::pair{node.handle.group_index, node.handle.bytes}];
-  if (!inode) {
-    inode = std::make_shared<Inode>();
-    inode->handle = node.handle;
-    inode->node_id = reinterpret_cast<fuse_ino_t>(inode.get());
-    inode->inode_number = make_inode_number(node.attributes);
-    if (node.attributes.type == client::FileType::kDirectory) {
-      inode->directory_id = node.attributes.file_id;
-      inode->has_alias = std::ranges::any_of(
-          detached_inodes_, [&](const auto& other) { return other->handle == node.handle; });
-    }
-  }
+  if (!inode) inode = make_inode(node);
   ++inode->lookup_count;
+  return *inode;
+}
+
+Inode& InodeTable::add_disposable_reference(const client::Node& directory) {
+  const std::lock_guard lock(mutex_);
+  const std::shared_ptr<Inode> inode = make_inode(directory);
+  inode->is_disposable = true;
+  inode->has_alias = true;
+  inode->lookup_count = 1;
+  detached_inodes_.insert(inode);
   return *inode;
 }
 
@@ -170,6 +159,11 @@ InodeTable::MoveAttempt InodeTable::record_move_attempt(const client::Handle& di
   return MoveAttempt::kFirst;
 }
 
+bool InodeTable::is_moving(const Inode& directory) {
+  const std::lock_guard lock(mutex_);
+  return directory.moving_calls.has_value();
+}
+
 void InodeTable::confirm_move(Inode& directory, pid_t thread_id) {
   const std::lock_guard lock(mutex_);
   auto& calls = directory.moving_calls;
@@ -208,25 +202,14 @@ std::shared_ptr<Inode> InodeTable::detach_inode(const client::Handle& directory)
   return entry.mapped();
 }
 
-void InodeTable::set_mapped(Inode& inode, bool is_mapped) {
-  const std::lock_guard lock(mutex_);
-  if (inode.is_mapped.exchange(is_mapped) == is_mapped) return;
-  if (is_mapped) return mapped_inodes_.push_back(inode.shared_from_this());
-  std::erase(mapped_inodes_, inode.shared_from_this());
-}
-
-std::vector<std::shared_ptr<Inode>> InodeTable::list_mapped_inodes() {
-  const std::lock_guard lock(mutex_);
-  return mapped_inodes_;
-}
-
 double InodeTable::grant_attribute_timeout(Inode& inode, pid_t thread_id) {
   std::unique_lock lock(mutex_);
   // The kernel can take another thread's earlier reply last, and would then discard this one.
   const TimePoint now = BootClock::now();
   const bool may_race = inode.lookup_thread_id != 0 && inode.lookup_thread_id != thread_id &&
                         now < inode.lookup_time + kMaxReplyDelay;
-  if (thread_id != 0 && !may_race && inode.open_count == 0) {
+  if (thread_id != 0 && !may_race && inode.open_count == 0 &&
+      !inode.acls.is_kernel_copy_outdated()) {
     inode.lookup_time = now;
     inode.lookup_thread_id = thread_id;
     return kLookupTimeoutSeconds;
@@ -266,16 +249,11 @@ ino_t InodeTable::make_inode_number(const client::Attributes& attributes) {
   return attributes.file_id ^ volume_index << kVolumeIndexShift;
 }
 
-bool has_exclusive_lock(const Inode& inode, const OpenHandle& handle) {
-  return std::ranges::any_of(inode.lock_owners.list_owners(handle), [&](uint64_t owner_id) {
-    return inode.exclusive_locks.has_lock(owner_id);
-  });
-}
-
 struct stat make_stat(Inode& inode, const client::Attributes& attributes) {
   inode.kernel_size.record_report(attributes.size);
   inode.kernel_permissions.record_report(attributes);
-  inode.is_searchable_by_all = is_searchable_by_all(get_security(attributes));
+  inode.acls.record_report(attributes, BootClock::get_recent_time());
+  inode.is_searchable_by_all = inode.directory_id && is_searchable_by_all(get_security(attributes));
   // A stale root can mean that the server has another store, which must not look empty.
   if (inode.node_id != FUSE_ROOT_ID) inode.last_attributes.record_report(attributes);
   return convert_attributes(inode, attributes);
@@ -284,6 +262,7 @@ struct stat make_stat(Inode& inode, const client::Attributes& attributes) {
 struct stat make_stat_with_kernel_size(Inode& inode, const client::Attributes& attributes) {
   if (inode.open_count == 0) return make_stat(inode, attributes);
   inode.kernel_permissions.record_report(attributes);
+  inode.acls.record_report(attributes, BootClock::get_recent_time());
   struct stat status = convert_attributes(inode, attributes);
   status.st_size = static_cast<off_t>(inode.kernel_size.get_latest());
   return status;
@@ -292,8 +271,12 @@ struct stat make_stat_with_kernel_size(Inode& inode, const client::Attributes& a
 client::Result<client::Attributes> substitute_if_removed(Inode& inode,
                                                          client::Result<client::Attributes> result,
                                                          const client::AttributeChanges& changes) {
-  if (inode.open_count > 0) return result;
-  return inode.last_attributes.substitute_if_removed(std::move(result), changes);
+  if (result || inode.open_count > 0) return result;
+  client::AttributeChanges resolved = changes;
+  for (std::optional<timespec>* time : {&resolved.access_time, &resolved.modify_time}) {
+    if (*time && (*time)->tv_nsec == UTIME_NOW) clock_gettime(CLOCK_REALTIME, &**time);
+  }
+  return inode.last_attributes.substitute_if_removed(std::move(result), resolved);
 }
 
 struct stat convert_attributes(const Inode& inode, const client::Attributes& attributes) {

@@ -1,7 +1,8 @@
 #include "mount/names/directory_cache.h"
 
-#include "mount/fuse/completion_group.h"
+#include "base/snapshot_directory.h"
 #include "mount/fuse/kernel_channel.h"
+#include "posix/platform/completion_group.h"
 
 namespace rangefs::mount {
 namespace {
@@ -51,6 +52,12 @@ std::optional<DirectoryCache::CachedAttributes> DirectoryCache::find_attributes(
                                                                            directory.node_id, now)};
 }
 
+std::optional<DirectoryCache::CachedAttributes> DirectoryCache::find_leased_attributes(
+    const Inode& directory) {
+  const std::lock_guard lock(mutex_);
+  return find_attributes(directory);
+}
+
 void DirectoryCache::request_attributes(std::unique_lock<std::mutex>& lock, Inode& directory,
                                         const client::Caller& caller,
                                         client::Callback<CachedAttributes> callback) {
@@ -86,6 +93,8 @@ void DirectoryCache::request_attributes(std::unique_lock<std::mutex>& lock, Inod
 
 void DirectoryCache::renew_lease_if_due(std::unique_lock<std::mutex>& lock, Inode& directory) {
   const Group& group = get_group(directory);
+  // A snapshot's directory gets no lease.
+  if ((*directory.directory_id & kSnapshotFileIdFlag) != 0) return;
   if (!group.is_renewing && group.directories.is_renewal_due(BootClock::now())) {
     request_attributes(lock, directory, {}, nullptr);
   }
@@ -146,8 +155,11 @@ void DirectoryCache::look_up_entry(Inode& directory, const std::string& name,
                      ticket = directories.get_ticket(directory_id), versions = list_versions()](
                         const client::Result<client::LeasedNode>& found) -> client::Result<Entry> {
     const std::lock_guard result_lock(mutex_);
+    if (!found && client::get_errno(found.error()) != ENOENT)
+      return tl::make_unexpected(found.error());
+    if (caller && !parent->is_searchable_by_all)
+      directories.store_searcher(directory_id, *caller, ticket);
     if (!found) {
-      if (client::get_errno(found.error()) != ENOENT) return tl::make_unexpected(found.error());
       directories.store_absence(directory_id, name, ticket);
       return Entry{};
     }
@@ -159,6 +171,26 @@ void DirectoryCache::look_up_entry(Inode& directory, const std::string& name,
       directory.handle, name, cursor, caller,
       [make_entry = std::move(make_entry), callback = std::move(callback)](
           const client::Result<client::LeasedNode>& found) { callback(make_entry(found)); });
+}
+
+bool DirectoryCache::has_search_permission(const Inode& directory,
+                                           const client::Credentials& caller) {
+  const std::lock_guard lock(mutex_);
+  const LeasedDirectories& directories = get_group(directory).directories;
+  return directories.is_lease_valid(BootClock::now()) &&
+         directories.is_searcher(*directory.directory_id, caller);
+}
+
+// The lease outlasts a restart or a reload, after which the server may squash other callers.
+void DirectoryCache::handle_event(const client::Event& event) {
+  if (event.type != client::EventType::kDisconnected) return;
+  const std::lock_guard lock(mutex_);
+  groups_[event.file.group_index].directories.drop_searchers();
+}
+
+bool DirectoryCache::has_leases(const Inode& file) {
+  const std::lock_guard lock(mutex_);
+  return get_group(file).min_round_trip != Duration::max();
 }
 
 bool DirectoryCache::has_high_latency(const Inode& file) {
@@ -185,6 +217,8 @@ void DirectoryCache::prefetch_path(const Inode& directory, const std::vector<std
         std::unique_lock result_lock(mutex_);
         for (size_t index = 0; index < names.size() && (*results)[index].lease; ++index) {
           const client::LeasedNode& found = (*results)[index];
+          // The library must learn a referral from its own parent.
+          if (index > 0 && found.node.handle.group_index != parent.group_index) break;
           store_result(found, versions, parent, names[index]);
           parent = {found.node.handle.group_index, found.node.attributes.file_id};
         }
@@ -221,32 +255,47 @@ void DirectoryCache::record_creation(const Inode& directory, const client::Attri
   get_group(directory).directories.record_empty_directory(attributes);
 }
 
-void DirectoryCache::record_new_name(const Inode& directory, std::string_view name) {
-  const std::lock_guard lock(mutex_);
-  get_group(directory).directories.record_new_name(*directory.directory_id, name);
-}
-
 LeasedDirectories::Ticket DirectoryCache::get_ticket(const Inode& directory) {
   const std::lock_guard lock(mutex_);
   return get_group(directory).directories.get_ticket(*directory.directory_id);
 }
 
-void DirectoryCache::record_removal(const Inode& directory, std::string_view name,
-                                    LeasedDirectories::Ticket ticket) {
+bool DirectoryCache::has_changed_since(const Inode& directory, LeasedDirectories::Ticket ticket) {
   const std::lock_guard lock(mutex_);
-  get_group(directory).directories.store_absence(*directory.directory_id, name, ticket);
+  return get_group(directory).directories.has_changed_since(*directory.directory_id,
+                                                            ticket.version);
+}
+
+bool DirectoryCache::has_kept_contents(const Inode& directory, LeasedDirectories::Ticket ticket) {
+  const std::lock_guard lock(mutex_);
+  const LeasedDirectories& directories = get_group(directory).directories;
+  return directories.is_lease_valid(BootClock::now()) &&
+         directories.has_kept_contents(*directory.directory_id, ticket);
+}
+
+void DirectoryCache::refresh_changed_directory(std::unique_lock<std::mutex>& lock,
+                                               Inode& directory) {
+  // The kernel discards the attributes by itself, but not a reply with them that is on its way.
+  KernelChannel::invalidate_attributes(directory.node_id);
+  // The next path through the directory needs them again.
+  const Group& group = get_group(directory);
+  if (!group.is_renewing && group.directories.has_contents(*directory.directory_id) &&
+      group.directories.find_attributes(*directory.directory_id) == nullptr) {
+    request_attributes(lock, directory, {}, nullptr);
+  }
+}
+
+void DirectoryCache::record_entry_change(Inode& directory,
+                                         const LeasedDirectories::EntryChange& change) {
+  std::unique_lock lock(mutex_);
+  get_group(directory).directories.record_entry_change(*directory.directory_id, change);
+  refresh_changed_directory(lock, directory);
 }
 
 void DirectoryCache::record_change(Inode& directory) {
   std::unique_lock lock(mutex_);
-  Group& group = get_group(directory);
-  group.directories.record_change(*directory.directory_id);
-  // The kernel discards the attributes by itself, but not a reply with them that is on its way.
-  KernelChannel::invalidate_attributes(directory.node_id);
-  // The next path through the directory needs them again.
-  if (!group.is_renewing && group.directories.has_contents(*directory.directory_id)) {
-    request_attributes(lock, directory, {}, nullptr);
-  }
+  get_group(directory).directories.record_change(*directory.directory_id);
+  refresh_changed_directory(lock, directory);
 }
 
 void DirectoryCache::record_relocation(const Inode& directory) {

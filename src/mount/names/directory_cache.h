@@ -26,6 +26,8 @@ class DirectoryCache {
 
   void get_attributes(Inode& directory, const client::Caller& caller,
                       client::Callback<CachedAttributes> callback);
+  /// The same without a request.
+  [[nodiscard]] std::optional<CachedAttributes> find_leased_attributes(const Inode& directory);
   /// Sends no request. Finds only subdirectories and absent names: the kernel checks the owner of
   /// any other file with the attributes of its LOOKUP.
   [[nodiscard]] std::optional<Entry> find_entry(Inode& directory, std::string_view name);
@@ -33,6 +35,12 @@ class DirectoryCache {
   void look_up_entry(Inode& directory, const std::string& name, const client::Caller& caller,
                      client::Callback<Entry> callback);
 
+  /// Whether the server has answered a lookup of `caller` since the permissions last changed.
+  [[nodiscard]] bool has_search_permission(const Inode& directory,
+                                           const client::Credentials& caller);
+
+  /// Whether the file's group has ever granted a lease, as only this project's server does.
+  [[nodiscard]] bool has_leases(const Inode& file);
   /// Whether a round trip to the file's group costs far more than a query of /proc.
   [[nodiscard]] bool has_high_latency(const Inode& file);
   [[nodiscard]] bool may_have_subdirectories(const Inode& directory);
@@ -41,19 +49,23 @@ class DirectoryCache {
   void prefetch_path(const Inode& directory, const std::vector<std::string>& names,
                      const client::Caller& caller, std::function<void()> next);
 
+  /// For `ClientOptions::on_event`.
+  void handle_event(const client::Event& event);
   /// For `ClientOptions::on_directory_recall`.
   Duration recall_part(const client::DirectoryPart& part);
 
   /// Call when this mount has created `directory`.
   void record_creation(const Inode& directory, const client::Attributes& attributes);
-  /// Call when this mount may have added `name`, before `record_change`.
-  void record_new_name(const Inode& directory, std::string_view name);
-  /// Call before this mount removes a name, and pass the result to `record_removal`.
+  /// Call before the request whose result needs a ticket.
   [[nodiscard]] LeasedDirectories::Ticket get_ticket(const Inode& directory);
-  /// Call before `record_change`.
-  void record_removal(const Inode& directory, std::string_view name,
-                      LeasedDirectories::Ticket ticket);
-  /// Call after this mount has changed the entries or attributes of `directory`, before the reply.
+  /// Whether this mount has changed `directory` since `ticket`.
+  [[nodiscard]] bool has_changed_since(const Inode& directory, LeasedDirectories::Ticket ticket);
+  /// Whether the lease shows that no other client has.
+  [[nodiscard]] bool has_kept_contents(const Inode& directory, LeasedDirectories::Ticket ticket);
+  /// Call instead of `record_change` if only the entries have changed.
+  void record_entry_change(Inode& directory, const LeasedDirectories::EntryChange& change);
+  /// Call after this mount has changed the entries or attributes of `directory`, before the reply,
+  /// whatever the result.
   void record_change(Inode& directory);
   /// The same after it has moved, replaced or removed `directory`.
   void record_relocation(const Inode& directory);
@@ -78,7 +90,8 @@ class DirectoryCache {
   void request_attributes(std::unique_lock<std::mutex>& lock, Inode& directory,
                           const client::Caller& caller,
                           client::Callback<CachedAttributes> callback);
-  /// May release `lock`.
+  /// These may release `lock`.
+  void refresh_changed_directory(std::unique_lock<std::mutex>& lock, Inode& directory);
   void renew_lease_if_due(std::unique_lock<std::mutex>& lock, Inode& directory);
 
   client::Client& client_;

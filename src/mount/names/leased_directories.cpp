@@ -1,12 +1,16 @@
 #include "mount/names/leased_directories.h"
 
+#include <algorithm>
 #include <climits>
 #include <utility>
+
+#include "base/snapshot_directory.h"
 
 namespace rangefs::mount {
 namespace {
 
 constexpr size_t kMaxNameCount = 131'072;
+constexpr size_t kMaxSearcherCount = 4;
 constexpr size_t kMaxRememberedChangeCount = 4096;
 
 /// The kernel rounds a timeout up to whole ticks, and keeps the entry through the last one.
@@ -98,19 +102,52 @@ LeasedDirectories::Ticket LeasedDirectories::get_ticket(uint64_t directory_id) c
   return {version_, contents != nullptr ? contents->serial : 0};
 }
 
-void LeasedDirectories::store_absence(uint64_t directory_id, std::string_view name, Ticket ticket) {
-  Contents* contents = find_contents(directory_id);
-  if (contents == nullptr || contents->serial != ticket.contents_serial ||
-      has_changed_since(directory_id, ticket.version)) {
-    return;
+bool LeasedDirectories::has_kept_contents(uint64_t directory_id, Ticket ticket) const {
+  const Contents* contents = find_contents(directory_id);
+  return contents != nullptr && contents->serial == ticket.contents_serial;
+}
+
+LeasedDirectories::Contents* LeasedDirectories::find_unchanged_contents(uint64_t directory_id,
+                                                                        Ticket ticket) {
+  const bool is_unchanged =
+      has_kept_contents(directory_id, ticket) && !has_changed_since(directory_id, ticket.version);
+  return is_unchanged ? find_contents(directory_id) : nullptr;
+}
+
+void LeasedDirectories::store_searcher(uint64_t directory_id, const client::Credentials& caller,
+                                       Ticket ticket) {
+  Contents* contents = find_unchanged_contents(directory_id, ticket);
+  if (contents == nullptr || is_searcher(directory_id, caller)) return;
+  if (contents->searchers.size() == kMaxSearcherCount) contents->searchers.pop_back();
+  contents->searchers.insert(contents->searchers.begin(), caller);
+}
+
+bool LeasedDirectories::is_searcher(uint64_t directory_id,
+                                    const client::Credentials& caller) const {
+  const Contents* contents = find_contents(directory_id);
+  return contents != nullptr &&
+         std::ranges::any_of(contents->searchers, [&](const client::Credentials& other) {
+           return other.uid == caller.uid && other.gid == caller.gid &&
+                  other.groups == caller.groups;
+         });
+}
+
+void LeasedDirectories::drop_searchers() {
+  for (auto& [directory_id, directory] : directories_) {
+    if (directory.contents) directory.contents->searchers.clear();
   }
+}
+
+void LeasedDirectories::store_absence(uint64_t directory_id, std::string_view name, Ticket ticket) {
+  Contents* contents = find_unchanged_contents(directory_id, ticket);
+  if (contents == nullptr) return;
   contents->absent_names.emplace(name);
   count_name();
 }
 
 bool LeasedDirectories::is_absent(uint64_t directory_id, std::string_view name) const {
   const Contents* contents = find_contents(directory_id);
-  if (contents == nullptr || name.size() > NAME_MAX) return false;
+  if (contents == nullptr || name.size() > NAME_MAX || name == kSnapshotDirectoryName) return false;
   return contents->absent_names.contains(make_key(name)) ||
          (contents->possible_names && !contents->possible_names->contains(absl::HashOf(name)));
 }
@@ -181,10 +218,15 @@ void LeasedDirectories::record_empty_directory(const client::Attributes& attribu
   empty_directory_ = {attributes.file_id, attributes.change};
 }
 
-void LeasedDirectories::record_new_name(uint64_t directory_id, std::string_view name) {
+void LeasedDirectories::record_entry_change(uint64_t directory_id, const EntryChange& change) {
+  const bool is_only_change = find_unchanged_contents(directory_id, change.ticket) != nullptr;
+  if (!change.removed_name.empty()) store_absence(directory_id, change.removed_name, change.ticket);
   count_change(directory_id);
   Contents* contents = find_contents(directory_id);
   if (contents == nullptr) return;
+  contents->attributes = is_only_change ? change.attributes : std::nullopt;
+  const std::string_view name = change.added_name;
+  if (name.empty()) return;
   contents->absent_names.erase(make_key(name));
   if (contents->possible_names && contents->possible_names->insert(absl::HashOf(name)).second) {
     count_name();
@@ -192,8 +234,8 @@ void LeasedDirectories::record_new_name(uint64_t directory_id, std::string_view 
 }
 
 void LeasedDirectories::record_change(uint64_t directory_id) {
-  count_change(directory_id);
-  if (Contents* contents = find_contents(directory_id)) contents->attributes.reset();
+  record_entry_change(directory_id, {});
+  if (Contents* contents = find_contents(directory_id)) contents->searchers.clear();
 }
 
 }  // namespace rangefs::mount

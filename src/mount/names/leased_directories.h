@@ -36,14 +36,22 @@ class LeasedDirectories {
   /// Null if they are unknown. Usable only while the lease is valid, as is `is_absent`.
   [[nodiscard]] const client::Attributes* find_attributes(uint64_t directory_id) const;
 
-  /// From before a request that can show that a name is absent.
+  /// From before a request whose result can be stored.
   struct Ticket {
     uint64_t version = 0;
     uint64_t contents_serial = 0;
   };
   [[nodiscard]] Ticket get_ticket(uint64_t directory_id) const;
+  /// Whether this mount has changed the directory since `version`, or lost one of its parts.
+  [[nodiscard]] bool has_changed_since(uint64_t directory_id, uint64_t version) const;
+  /// Whether no other client has changed the directory since `ticket`, while the lease is valid.
+  [[nodiscard]] bool has_kept_contents(uint64_t directory_id, Ticket ticket) const;
   void store_absence(uint64_t directory_id, std::string_view name, Ticket ticket);
   [[nodiscard]] bool is_absent(uint64_t directory_id, std::string_view name) const;
+  /// For a request in which the server has allowed `caller` to search the directory.
+  void store_searcher(uint64_t directory_id, const client::Credentials& caller, Ticket ticket);
+  [[nodiscard]] bool is_searcher(uint64_t directory_id, const client::Credentials& caller) const;
+  void drop_searchers();
 
   /// Current while its own group has the location with this serial.
   struct Subdirectory {
@@ -69,7 +77,14 @@ class LeasedDirectories {
 
   /// For this mount's own changes, which recall nothing. Call them when the change has returned.
   void record_empty_directory(const client::Attributes& attributes);
-  void record_new_name(uint64_t directory_id, std::string_view name);
+  /// A change of entries alone.
+  struct EntryChange {
+    std::string_view added_name;                   ///< It may exist now.
+    std::string_view removed_name;                 ///< It was absent just after the change.
+    std::optional<client::Attributes> attributes;  ///< From just after the change.
+    Ticket ticket;                                 ///< Required for the previous two.
+  };
+  void record_entry_change(uint64_t directory_id, const EntryChange& change);
   void record_change(uint64_t directory_id);
 
  private:
@@ -79,6 +94,7 @@ class LeasedDirectories {
     absl::flat_hash_set<std::string> absent_names;
     /// For a directory that this mount has created: the hashes of all names that it can have.
     std::optional<absl::flat_hash_set<size_t>> possible_names;
+    std::vector<client::Credentials> searchers;  ///< The latest first.
   };
   struct Location {
     uint64_t serial = 0;
@@ -93,7 +109,8 @@ class LeasedDirectories {
   };
 
   void renew_lease(const client::DirectoryLease& lease, TimePoint now);
-  [[nodiscard]] bool has_changed_since(uint64_t directory_id, uint64_t version) const;
+  /// Null unless nobody has changed the directory since `ticket`.
+  [[nodiscard]] Contents* find_unchanged_contents(uint64_t directory_id, Ticket ticket);
   void store_contents(const client::Attributes& attributes);
   [[nodiscard]] const Contents* find_contents(uint64_t directory_id) const;
   [[nodiscard]] Contents* find_contents(uint64_t directory_id);

@@ -4,6 +4,8 @@
 #include <sys/types.h>
 
 #include "base/time.h"
+#include "mount/process/posix_names.h"
+#include "posix/platform/process_inspector.h"
 #include "rangefs/client.h"
 
 namespace rangefs::mount {
@@ -18,15 +20,11 @@ class OpenPredictor {
  public:
   explicit OpenPredictor(client::Client& client) : client_(client) {}
 
-  struct Thread {
-    pid_t process_id = 0;
-    pid_t thread_id = 0;
-  };
   struct PreparedOpen {
     client::File file;
     client::Access access{};
     client::Caller caller;
-    uint64_t open_token = 0;  ///< From `Revalidator::begin_open`.
+    uint64_t open_token = 0;  ///< From `CacheCoherence::begin_open`.
   };
 
   /// Call for a LOOKUP that needs the server. Returns the access of the expected open, if any.

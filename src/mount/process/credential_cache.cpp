@@ -1,6 +1,12 @@
 #include "mount/process/credential_cache.h"
 
+#include <algorithm>
+
 namespace rangefs::mount {
+
+bool may_be_squashed(const client::Credentials& caller) {
+  return caller.uid == 0 || caller.gid == 0 || std::ranges::count(caller.groups, 0U) != 0;
+}
 
 const ProcessStatus& CredentialCache::get_identity(const Key& key, bool must_read) {
   if (const TimePoint now = BootClock::now(); now >= expiry_time_) {
@@ -39,10 +45,11 @@ bool CredentialCache::should_retry(const client::Error& error, client::Credentia
   return std::exchange(caller.groups, groups) != groups;
 }
 
-pid_t CredentialCache::get_process_id(fuse_req_t request) {
+Thread CredentialCache::get_thread(fuse_req_t request) {
   const fuse_ctx& context = *fuse_req_ctx(request);
   const std::lock_guard lock(mutex_);
-  return get_identity({context.pid, context.uid, context.gid}, /*must_read=*/false).process_id;
+  return {get_identity({context.pid, context.uid, context.gid}, /*must_read=*/false).process_id,
+          context.pid};
 }
 
 }  // namespace rangefs::mount

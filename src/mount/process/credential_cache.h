@@ -7,10 +7,15 @@
 
 #include "base/process_status.h"
 #include "base/time.h"
+#include "mount/process/posix_names.h"
+#include "posix/platform/process_inspector.h"
 #include "rangefs/error.h"
 #include "rangefs/types.h"
 
 namespace rangefs::mount {
+
+/// Whether root squashing at the server would change `caller`.
+[[nodiscard]] bool may_be_squashed(const client::Credentials& caller);
 
 /// A FUSE request carries no supplementary groups, and reading them from /proc costs more than the
 /// request. They are kept for at most one second per thread, uid and gid. A group that the thread
@@ -23,7 +28,7 @@ class CredentialCache {
   [[nodiscard]] client::Credentials read_credentials(fuse_req_t request);
   /// Whether `error` may be due to outdated groups in `caller`, which it then updates.
   [[nodiscard]] bool should_retry(const client::Error& error, client::Credentials& caller);
-  [[nodiscard]] pid_t get_process_id(fuse_req_t request);
+  [[nodiscard]] Thread get_thread(fuse_req_t request);
 
  private:
   using Key = std::tuple<pid_t, uid_t, gid_t>;

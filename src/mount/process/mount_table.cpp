@@ -1,36 +1,43 @@
 #include "mount/process/mount_table.h"
 
 #include <absl/strings/str_replace.h>
-#include <absl/strings/str_split.h>
-#include <fmt/core.h>
 #include <sys/sysmacros.h>
 
 #include <fstream>
+#include <sstream>
 
 namespace rangefs::mount {
 
-std::vector<std::string> list_mountpoints(dev_t device) {
-  const std::string device_text = fmt::format("{}:{}", major(device), minor(device));
-  std::vector<std::string> paths;
+std::vector<MountEntry> read_mount_table() {
+  std::vector<MountEntry> entries;
   std::ifstream table("/proc/self/mountinfo");
   for (std::string line; std::getline(table, line);) {
-    // proc_pid_mountinfo(5): mount ID, parent ID, device, root, mountpoint.
-    const std::vector<std::string> fields = absl::StrSplit(line, ' ');
-    if (fields.at(2) != device_text || fields.at(3) != "/") continue;
-    paths.push_back(absl::StrReplaceAll(
-        fields.at(4), {{"\\040", " "}, {"\\011", "\t"}, {"\\012", "\n"}, {"\\134", "\\"}}));
+    MountEntry& entry = entries.emplace_back();
+    std::istringstream fields(line);
+    unsigned major_number = 0;
+    unsigned minor_number = 0;
+    char colon = 0;
+    fields >> entry.mount_id >> entry.parent_id >> major_number >> colon >> minor_number;
+    entry.device = makedev(major_number, minor_number);
+    // The paths can contain white space other than a blank.
+    std::getline(fields.ignore(), entry.root, ' ');
+    std::getline(fields, entry.mountpoint, ' ');
+    absl::StrReplaceAll({{"\\040", " "}, {"\\011", "\t"}, {"\\012", "\n"}, {"\\134", "\\"}},
+                        &entry.mountpoint);
+    for (std::string field; fields >> field && field != "-";) {
+      entry.is_shared |= field.starts_with("shared:");
+      entry.is_unbindable |= field == "unbindable";
+    }
   }
-  return paths;
+  return entries;
 }
 
-bool is_shared_mount(uint64_t mount_id) {
-  const std::string prefix = fmt::format("{} ", mount_id);
-  std::ifstream table("/proc/self/mountinfo");
-  for (std::string line; std::getline(table, line);) {
-    // The optional fields precede the separator.
-    if (line.starts_with(prefix)) return line.find(" shared:") < line.find(" - ");
+std::vector<std::string> list_mountpoints(dev_t device) {
+  std::vector<std::string> paths;
+  for (MountEntry& entry : read_mount_table()) {
+    if (entry.device == device && entry.root == "/") paths.push_back(std::move(entry.mountpoint));
   }
-  return false;
+  return paths;
 }
 
 }  // namespace rangefs::mount

@@ -8,11 +8,21 @@
 
 namespace rangefs::mount {
 
-/// The paths at which the root of the file system `device` is mounted in this process's mount
-/// namespace. Sends no request to a file system.
-[[nodiscard]] std::vector<std::string> list_mountpoints(dev_t device);
+/// See proc_pid_mountinfo(5) and mount_namespaces(7).
+struct MountEntry {
+  uint64_t mount_id = 0;
+  uint64_t parent_id = 0;
+  dev_t device = 0;
+  std::string root;  ///< The mounted directory of the file system.
+  std::string mountpoint;
+  bool is_shared = false;
+  bool is_unbindable = false;
+};
 
-/// Whether the mount `mount_id` propagates mount events to peers. See mount_namespaces(7).
-[[nodiscard]] bool is_shared_mount(uint64_t mount_id);
+/// The mounts of this process's mount namespace. Sends no request to a file system.
+[[nodiscard]] std::vector<MountEntry> read_mount_table();
+
+/// The paths at which the root of the file system `device` is in that table.
+[[nodiscard]] std::vector<std::string> list_mountpoints(dev_t device);
 
 }  // namespace rangefs::mount

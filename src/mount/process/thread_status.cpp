@@ -338,9 +338,38 @@ size_t read_call_hash(pid_t thread_id) {
   return absl::HashOf(call.number, call.arguments);
 }
 
+/// Empty if the thread does not wait in FUSE, or the stack is hidden.
+static std::string read_kernel_stack(pid_t thread_id) {
+  // The stack is empty while the thread runs, as it does before its wait and for each signal.
+  constexpr int kMaxAttemptCount = 8;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    std::ignore = read_system_call(thread_id);  // Returns once the thread sleeps.
+    const UniqueFd file(
+        open(fmt::format("/proc/{}/stack", thread_id).c_str(), O_RDONLY | O_CLOEXEC));
+    std::array<char, 4096> text{};
+    if (read(file.get(), text.data(), text.size() - 1) < 0) return {};
+    const std::string_view stack{text.data()};
+    if (stack.find(" fuse_") != std::string_view::npos) return std::string{stack};
+  }
+  return {};
+}
+
+bool is_checking_search(pid_t thread_id) {
+  const std::string stack = read_kernel_stack(thread_id);
+  return stack.find(" link_path_walk", stack.find(" fuse_permission")) != std::string::npos;
+}
+
+bool is_looking_up_new_name(pid_t thread_id) {
+  const std::string stack = read_kernel_stack(thread_id);
+  return stack.find(" filename_create") != std::string::npos &&
+         stack.find(" link_path_walk") == std::string::npos;
+}
+
 bool is_renaming(pid_t thread_id) { return is_rename(read_system_call(thread_id).number); }
 
 bool is_linking(pid_t thread_id) { return is_link(read_system_call(thread_id).number); }
+
+bool is_truncating(pid_t thread_id) { return read_system_call(thread_id).number == SYS_ftruncate; }
 
 bool may_be_linking(pid_t thread_id) {
   const int number = read_system_call(thread_id).number;

@@ -66,10 +66,18 @@ struct OpenCall {
 [[nodiscard]] bool is_renaming(pid_t thread_id);
 /// The same for a link call.
 [[nodiscard]] bool is_linking(pid_t thread_id);
-/// Also true if this process may not trace the thread.
+/// The same for ftruncate.
+[[nodiscard]] bool is_truncating(pid_t thread_id);
+/// Like `is_linking`, but also true if this process may not trace the thread.
 [[nodiscard]] bool may_be_linking(pid_t thread_id);
 /// Like `is_renaming`, for a rename, link or unlink call.
 [[nodiscard]] bool is_changing_name(pid_t thread_id);
+
+/// Whether the thread's pending request is the kernel's check that it may search a directory of a
+/// path. False if this process may not trace the thread, or lacks CAP_SYS_ADMIN.
+[[nodiscard]] bool is_checking_search(pid_t thread_id);
+/// The same for the LOOKUP of the name that a mkdir, mknod, symlink or link is to create.
+[[nodiscard]] bool is_looking_up_new_name(pid_t thread_id);
 
 /// The inode numbers of the shared mappings of the thread's process; no value if they are hidden.
 /// Can wait for a page fault of that process.

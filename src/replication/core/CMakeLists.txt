@@ -1,1 +1,1 @@
-rangefs_add_library(replication_core rangefs_base)
+rangefs_add_library(replication_core rangefs_base rangefs_storage rangefs_wire absl::inlined_vector)

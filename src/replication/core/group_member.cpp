@@ -5,140 +5,112 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "replication/core/election.h"
+#include "replication/core/unavailability.h"
 
 namespace rangefs {
-namespace {
-
-constexpr const char* kOutdatedKeyMessage =
-    "the group's etcd key is missing or outdated, so no failover is possible; stop all members, "
-    "delete the key if it exists, and start all members";
-
-/// Empty if the disk has no data.
-const std::string& get_data_store_id(const DiskState& disk) {
-  return disk.is_empty() ? disk.damaged_store_id : disk.store_id;
-}
-
-bool holds_other_store(const DiskState& disk, const GroupState& state) {
-  return !get_data_store_id(disk).empty() && get_data_store_id(disk) != state.store_id;
-}
-
-std::string describe_expected_store(const std::string& name, const DiskState& disk) {
-  return fmt::format(
-      "member {} had the store {}, which its data directory lacks; mount its data disk, or delete "
-      "its store_id_file to use another store, and restart it",
-      name, disk.expected_store_id);
-}
-
-/// A rebuilt group counts versions from 1, while a member that kept running has the old state.
-bool is_later(const GroupState& state, const GroupState& other) {
-  return std::tie(state.epoch, state.version) > std::tie(other.epoch, other.version);
-}
-
-}  // namespace
 
 GroupMember::GroupMember(GroupMemberOptions options, TimePoint now)
-    : options_(std::move(options)),
-      load_(options_.timing.lag_tolerance / 2),
-      // The previous process may have granted a lease just before it ended.
-      election_not_before_(now + std::max(options_.timing.lease, options_.previous_lease)),
-      previous_lease_expiry_(now + options_.previous_lease),
-      non_primary_members_{options_.name},
+    : view_{.options = std::move(options), .resume_time = now},
+      promise_(view_.options, now),
+      load_(view_.options.timing.lag_tolerance / 2),
       next_heartbeat_time_(now),
-      timer_run_time_(now),
-      resume_time_(now) {
-  RANGEFS_CHECK(options_.members.size() >= 2 && options_.process_id != 0);
-  RANGEFS_CHECK(std::count(options_.members.begin(), options_.members.end(), options_.name) == 1);
+      timer_run_time_(now) {
+  RANGEFS_CHECK(view_.options.members.size() >= 2 && view_.options.process_id != 0);
+  RANGEFS_CHECK(std::ranges::count(view_.options.members, view_.options.name) == 1);
 }
 
 GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
   if (is_process_rolled_back_) return {};
-  const GroupTiming& timing = options_.timing;
-  if (now - timer_run_time_ > timing.standby_timeout / 2) resume_time_ = now;
+  const GroupTiming& timing = view_.options.timing;
+  if (now - timer_run_time_ > timing.standby_timeout / 2) view_.resume_time = now;
   timer_run_time_ = now;
+  // Candidates wait for these.
+  const auto get_vote = [&] {
+    return std::tuple{view_.disk.is_ready, view_.is_disk_verified, promise_.is_promising()};
+  };
+  const auto previous_vote = get_vote();
+  update_disk(disk, now);
+  promise_.run_timers(view_, now);
+  if (get_vote() != previous_vote) next_heartbeat_time_ = now;
 
-  if (disk.disk_id != disk_.disk_id) {
-    is_disk_verified_ = false;
-    step_down({}, now);  // A snapshot of the previous role began just as a claim took effect.
-  }
-  if (primary_ && disk.durable_position > disk_.durable_position) {
-    primary_->disk_progress_time = primary_->disk_parity_time = now;
-  }
-  const bool was_ready = disk_.is_ready;
-  disk_ = disk;
-  if (disk_.is_promoted && !primary_) disk_.is_ready = false;
-  if (disk_.is_ready != was_ready) next_heartbeat_time_ = now;
-  if (verification_target_ && disk_.is_ready && disk_.tail.epoch == verification_target_->epoch &&
-      disk_.durable_position >= verification_target_->position) {
-    is_disk_verified_ = true;
-  }
-
-  expire_previous_lease(now);
-  if (may_promote(now)) promote(now);
-  yield_to_longer_log(now);
+  const Election election(view_, promise_, now);
+  if (!primary_ && election.may_promote()) promote(now);
   std::optional<GroupState> desired;
   if (primary_) {
     desired = run_primary_timers(now);
-  } else if (is_state_confirmed_) {
-    desired = state_ ? plan_claim(now) : plan_bootstrap(now);
+  } else {
+    if (const Heartbeat* peer = election.find_better_candidate()) release_epoch(peer->sender, now);
+    if (view_.is_state_confirmed) {
+      desired = view_.state ? election.plan_claim() : election.plan_bootstrap();
+    }
   }
 
   GroupEffects effects;
-  const bool is_urgent = desired || !is_state_confirmed_ || !is_etcd_available_;
-  const Duration poll_interval = is_urgent ? timing.get_heartbeat_interval() : timing.lease;
-  if (!is_etcd_request_pending_) {
-    const bool is_poll_due = now >= etcd_reply_time_ + poll_interval;
-    if (desired && (is_etcd_available_ || is_poll_due)) {
-      if (primary_ && std::ranges::count(primary_->proposed_states, *desired) == 0) {
-        primary_->proposed_states.push_back(*desired);
-      }
-      effects.etcd_request = EtcdRequest{.expected = state_, .desired = std::move(desired)};
-    } else if (is_poll_due) {
-      effects.etcd_request = EtcdRequest{};
-    }
-    is_etcd_request_pending_ = effects.etcd_request.has_value();
-    if (is_etcd_request_pending_) state_at_etcd_request_ = state_;
+  effects.etcd_request = view_.etcd.plan_request(view_.state, std::move(desired),
+                                                 view_.is_state_confirmed, timing, now);
+  if (primary_ && effects.etcd_request && effects.etcd_request->desired) {
+    primary_->commits.record_proposal(*effects.etcd_request->desired);
   }
   if (now >= next_heartbeat_time_) effects.heartbeats = make_heartbeats(now);
   return effects;
 }
 
+void GroupMember::update_disk(const DiskState& disk, TimePoint now) {
+  if (disk.disk_id != view_.disk.disk_id) {
+    view_.is_disk_verified = false;
+    step_down({}, now);  // A snapshot of the previous role began just as a claim took effect.
+  }
+  if (primary_ && disk.durable_position > view_.disk.durable_position) {
+    primary_->switchover.record_disk_progress(now);
+  }
+  view_.disk = disk;
+  if (view_.disk.is_promoted && !primary_) view_.disk.is_ready = false;
+  if (verification_target_ && view_.disk.is_ready &&
+      view_.disk.tail.epoch == verification_target_->epoch &&
+      view_.disk.durable_position >= verification_target_->position) {
+    view_.is_disk_verified = true;
+  }
+}
+
 std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
-  next_heartbeat_time_ = now + options_.timing.get_heartbeat_interval();
-  Heartbeat heartbeat{.sender = options_.name,
-                      .process_id = options_.process_id,
+  next_heartbeat_time_ = now + view_.options.timing.get_heartbeat_interval();
+  Heartbeat heartbeat{.sender = view_.options.name,
+                      .process_id = view_.options.process_id,
                       .sequence = ++heartbeat_sequence_,
                       .send_time = now,
-                      .state = state_,
-                      .disk = disk_,
+                      .state = view_.state,
+                      .disk = view_.disk,
                       .is_primary = primary_.has_value(),
-                      .is_etcd_available = is_etcd_available_ && etcd_write_refusal_.empty(),
-                      .lease_epoch = lease_epoch_,
-                      .lease_expiry = lease_expiry_,
-                      .released_epoch = own_released_epoch_,
-                      .successor = successor_,
-                      .protocol_version = options_.protocol_version,
+                      .is_etcd_available = view_.etcd.accepts_writes(),
+                      .protocol_version = view_.options.protocol_version,
                       .stall_fraction = load_.get_stall_fraction(),
-                      .is_disk_verified = is_disk_verified_,
-                      .holds_lease = may_serve() && now < get_lease_deadline()};
+                      .is_disk_verified = view_.is_disk_verified,
+                      .holds_lease = may_serve() && now < get_lease_deadline(),
+                      .is_state_confirmed = view_.is_state_confirmed,
+                      .final_commit = view_.final_commit};
+  promise_.fill_heartbeat(heartbeat);
   if (primary_) {
     heartbeat.slow_members = list_slow_standbys(now);
-  } else if (now < slow_handover_time_ + options_.timing.lease) {
-    heartbeat.slow_members = {options_.name};
+    heartbeat.lags = list_lags(now);
+  } else if (now < slow_handover_time_ + view_.options.timing.lease) {
+    heartbeat.slow_members = {view_.options.name};
   }
   std::vector<Heartbeat> heartbeats;
-  for (const std::string& name : options_.members) {
-    if (name == options_.name) continue;
-    const auto peer = peers_.find(name);
+  for (const std::string& name : view_.options.members) {
+    if (name == view_.options.name) continue;
+    const auto peer = view_.peers.find(name);
     heartbeat.recipient = name;
-    heartbeat.echo_process_id = peer == peers_.end() ? 0 : peer->second.process_id;
-    heartbeat.echo_sequence = peer == peers_.end() ? 0 : peer->second.sequence;
-    heartbeat.echo_time = peer == peers_.end() ? TimePoint{} : peer->second.send_time;
-    heartbeat.echo_delay = now - links_[name].receive_time;
-    heartbeat.loss_fraction = links_[name].loss.get_fraction();
+    heartbeat.echo_process_id = peer == view_.peers.end() ? 0 : peer->second.process_id;
+    heartbeat.echo_sequence = peer == view_.peers.end() ? 0 : peer->second.sequence;
+    heartbeat.echo_time = peer == view_.peers.end() ? TimePoint{} : peer->second.send_time;
+    heartbeat.echo_delay = now - view_.links[name].receive_time;
+    heartbeat.loss_fraction = view_.links[name].loss.get_fraction();
     heartbeat.peer_round_trip = Duration::max();
-    for (const std::string& other : options_.members) {
+    for (const std::string& other : view_.options.members) {
       if (other == name) continue;
-      heartbeat.peer_round_trip = std::min(heartbeat.peer_round_trip, get_round_trip(other, now));
+      heartbeat.peer_round_trip =
+          std::min(heartbeat.peer_round_trip, view_.get_round_trip(other, now));
     }
     heartbeats.push_back(heartbeat);
   }
@@ -146,299 +118,290 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
 }
 
 void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
-  const std::vector<std::string>& members = options_.members;
-  if (heartbeat.recipient != options_.name || heartbeat.sender == options_.name ||
-      !is_configured(heartbeat.sender)) {
+  if (heartbeat.recipient != view_.options.name || heartbeat.sender == view_.options.name ||
+      !view_.is_configured(heartbeat.sender)) {
     return;
   }
-  if (heartbeat.echo_process_id == options_.process_id &&
+  if (heartbeat.echo_process_id == view_.options.process_id &&
       heartbeat.echo_sequence > heartbeat_sequence_) {
     is_process_rolled_back_ = true;
     primary_.reset();
   }
   if (is_process_rolled_back_) return;
-  Heartbeat& latest = peers_[heartbeat.sender];
+  Heartbeat& latest = view_.peers[heartbeat.sender];
   if (latest.process_id != heartbeat.process_id) {
     next_heartbeat_time_ = now;
   } else if (heartbeat.sequence <= latest.sequence) {
     return;
   }
-  Link& link = links_[heartbeat.sender];
+  GroupView::Link& link = view_.links[heartbeat.sender];
   link.receive_time = now;
   if (heartbeat.echo_time != latest.echo_time) {
     link.round_trip = std::max(now - heartbeat.echo_time - heartbeat.echo_delay, Duration{});
   }
   latest = heartbeat;
-  if (heartbeat.echo_process_id == options_.process_id && !heartbeat.is_primary) {
-    non_primary_members_.insert(heartbeat.sender);
+  // Version 5 relays a state that commits on a majority without its voters.
+  if (heartbeat.state && !heartbeat.state->in_sync.empty()) adopt_state(*heartbeat.state, now);
+  if (view_.state) confirm_state_by_peers(now);
+  if (view_.state && heartbeat.state && heartbeat.state->store_id == view_.state->store_id) {
+    view_.final_commit = std::max(view_.final_commit, heartbeat.final_commit);
   }
-  if (heartbeat.state) adopt_state(*heartbeat.state, now);
-  if (!state_) return;
-
-  // Without etcd, all the other members together know every epoch that has served.
-  is_state_confirmed_ |= std::all_of(members.begin(), members.end(), [&](const std::string& name) {
-    const Heartbeat* peer = find_reachable_peer(name, now);
-    return name == options_.name ||
-           (peer != nullptr && peer->state && peer->state->epoch <= state_->epoch);
-  });
-
-  if (heartbeat.released_epoch == state_->epoch && released_epoch_ < state_->epoch) {
-    released_epoch_ = state_->epoch;
-    successor_ = heartbeat.successor;
-    election_not_before_ = claim_not_before_ = now;
+  // An elected member waits for the echo. See VoteCount.
+  if (view_.state && view_.state->commits_on_majority && !heartbeat.is_primary &&
+      view_.state->primary_process_id == heartbeat.process_id &&
+      echoed_epoch_ < view_.state->epoch && heartbeat.state &&
+      heartbeat.state->epoch == view_.state->epoch) {
+    echoed_epoch_ = view_.state->epoch;
+    next_heartbeat_time_ = now;
   }
-  if (primary_ && heartbeat.lease_epoch == state_->epoch) {
-    Standby* standby = find_or_reset_standby({heartbeat.sender, heartbeat.disk.disk_id}, now);
-    if (heartbeat.lease_expiry > standby->lease_expiry) {
-      standby->lease_expiry = heartbeat.lease_expiry;
-      standby->lease_renewal_time = now;
-      advance_commit_position(now);
+
+  if (promise_.receive_heartbeat(view_, heartbeat, now)) {
+    next_heartbeat_time_ = now;
+    // This heartbeat was sent after this process started, so its tail covers every entry that an
+    // earlier process acknowledged.
+    if (!verification_target_ && heartbeat.disk.tail.epoch == view_.state->epoch) {
+      verification_target_ = heartbeat.disk.tail;
     }
-  } else if (heartbeat.is_primary && heartbeat.state && heartbeat.state->epoch == state_->epoch) {
-    if (heartbeat.holds_lease) primary_lease_time_ = now;
-    grant_lease(heartbeat, now);
+  }
+  if (is_primary_of(heartbeat.lease_epoch) &&
+      primary_->standbys.record_lease({heartbeat.sender, heartbeat.disk.disk_id},
+                                      heartbeat.lease_expiry, now)) {
+    advance_commit_position(now);
   }
 }
 
-void GroupMember::postpone_election(TimePoint time) {
-  election_not_before_ = std::max(election_not_before_, time);
+void GroupMember::receive_exit_notice(const ExitNotice& notice, TimePoint now) {
+  if (!primary_ && promise_.receive_exit_notice(view_, notice, now)) next_heartbeat_time_ = now;
 }
 
-// The lease ends early if its holder has provably stopped serving. A release or a log entry of the
-// current epoch shows that the primaries of all earlier epochs have.
-void GroupMember::expire_previous_lease(TimePoint now) {
-  if (!previous_lease_expiry_) return;
-  const bool has_no_holder =
-      is_state_usable() && (released_epoch_ == state_->epoch ||
-                            (non_primary_members_.contains(state_->primary) &&
-                             (disk_.tail.epoch == state_->epoch ||
-                              non_primary_members_.size() == options_.members.size())));
-  if (!has_no_holder && now < *previous_lease_expiry_) return;
-  previous_lease_expiry_.reset();
-  election_not_before_ = std::min(election_not_before_, now + options_.timing.lease);
-}
-
-void GroupMember::grant_lease(const Heartbeat& heartbeat, TimePoint now) {
-  // A primary that cannot receive heartbeats cannot serve, so it must not delay the election.
-  if (!is_state_usable() || released_epoch_ == state_->epoch ||
-      find_reachable_peer(heartbeat.sender, now) == nullptr) {
-    return;
-  }
-  const Duration lease = options_.timing.lease;
-  postpone_election(now + lease);
-  lease_epoch_ = state_->epoch;
-  lease_expiry_ = heartbeat.send_time + lease * 9 / 10;
-  next_heartbeat_time_ = now;
-  // This heartbeat was sent after this process started, so its tail covers every entry that an
-  // earlier process acknowledged.
-  if (!verification_target_ && heartbeat.disk.tail.epoch == state_->epoch) {
-    verification_target_ = heartbeat.disk.tail;
-  }
+// Without etcd, all the other members together know every epoch that has begun, unless one of them
+// has restarted too.
+void GroupMember::confirm_state_by_peers(TimePoint now) {
+  view_.is_state_confirmed |= std::ranges::all_of(view_.options.members, [&](const auto& name) {
+    const Heartbeat* peer = find_reachable_peer(name, now);
+    return name == view_.options.name || (peer != nullptr && peer->is_state_confirmed &&
+                                          peer->state && peer->state->epoch <= view_.state->epoch);
+  });
 }
 
 void GroupMember::receive_etcd_reply(const EtcdReply& reply, TimePoint now) {
-  is_etcd_request_pending_ = false;
-  etcd_reply_time_ = now;
-  // A key that was deleted or restored from a backup allows no change, like an outage.
-  if (reply.is_available) check_etcd_state(state_at_etcd_request_, reply.state);
-  is_etcd_available_ = reply.is_available && !has_etcd_lost_state_ && (reply.state || !state_);
-  is_state_confirmed_ |= is_etcd_available_;
-  if (is_etcd_available_ && reply.state) adopt_state(*reply.state, now);
-}
-
-void GroupMember::check_etcd_state(const std::optional<GroupState>& known,
-                                   const std::optional<GroupState>& stored) {
-  has_etcd_lost_state_ = known && stored != known && !(stored && is_later(*stored, *known));
-}
-
-std::string GroupMember::describe_etcd_fault() const {
-  if (has_etcd_lost_state_) return kOutdatedKeyMessage;
-  if (etcd_write_refusal_.empty()) return {};
-  return fmt::format("etcd refuses writes, so no failover is possible ({})", etcd_write_refusal_);
+  view_.etcd.receive_reply(reply, view_.state.has_value(), now);
+  view_.is_state_confirmed |= view_.etcd.is_available();
+  if (view_.etcd.is_available() && reply.state) adopt_state(*reply.state, now);
 }
 
 void GroupMember::adopt_state(const GroupState& state, TimePoint now) {
-  if (state_ && !is_later(state, *state_)) return;
-  if (!state_ || state.epoch != state_->epoch) {
+  if (view_.state && !state.is_later_than(*view_.state)) return;
+  if (!view_.state || state.epoch != view_.state->epoch) {
     primary_.reset();
     verification_target_.reset();
-    primary_lease_time_ = now;
-    if (state.primary_process_id != options_.process_id) {
-      postpone_election(now + options_.timing.lease);
-      if (state_) claim_not_before_ = now + options_.timing.lease * 5 / 4;
-    }
-  } else if (primary_) {
-    // Each proposal compared with an older version, so it has either succeeded or never will.
-    primary_->proposed_states.clear();
+    promise_.begin_epoch(view_, state, now);
   }
-  state_ = state;
+  view_.state = state;
   next_heartbeat_time_ = now;
-  if (primary_) advance_commit_position(now);
+  if (!primary_) return;
+  primary_->commits.settle_proposals();
+  advance_commit_position(now);
 }
 
-const Heartbeat* GroupMember::find_reachable_peer(const std::string& name, TimePoint now) const {
-  const auto peer = peers_.find(name);
-  const bool is_reachable = peer != peers_.end() &&
-                            peer->second.echo_process_id == options_.process_id &&
-                            now - peer->second.echo_time < options_.timing.lease * 3 / 4;
-  return is_reachable ? &peer->second : nullptr;
+void GroupMember::promote(TimePoint now) {
+  primary_.emplace(Primary{{view_, now}, CommitTracker{now}, SwitchoverPolicy{now}});
+  for (const auto& [name, peer] : view_.peers) {
+    if (std::ranges::count(peer.slow_members, name) > 0) {
+      primary_->standbys.get_detector().record_slow_predecessor(name, slow_handover_time_, now);
+    }
+  }
+  view_.is_disk_verified = true;
+  next_heartbeat_time_ = now;
 }
 
-std::optional<uint64_t> GroupMember::find_primary_position(TimePoint time, TimePoint now) const {
-  const Heartbeat* peer = state_ ? find_reachable_peer(state_->primary, now) : nullptr;
-  if (peer == nullptr || peer->echo_time < time || !peer->is_primary || !peer->holds_lease) {
+std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
+  auto& [standbys, commits, switchover, planner, history] = *primary_;
+  record_local_position(view_.state->epoch, view_.disk.tail.position, now);
+  advance_commit_position(now);
+  history.record_position(commits.get_committed_position(view_), now);
+  if (commits.may_serve()) standbys.detect_slow_members(view_, load_, now);
+  if (const auto decision = switchover.plan_switchover(view_, standbys, commits, now)) {
+    if (decision->is_primary_slow) slow_handover_time_ = now;
+    step_down(decision->successor, now);
     return std::nullopt;
   }
-  return peer->disk.durable_position;
+  if (!commits.get_epoch_start()) return std::nullopt;
+  standbys.update_targets(view_, *commits.get_epoch_start(), now);
+  std::optional<GroupState> state = planner.plan_state(view_, standbys, commits, now);
+  commits.set_planned_state(state);
+  advance_commit_position(now);
+  return state && commits.may_propose(view_, standbys, *state) ? state : std::nullopt;
 }
 
-bool GroupMember::is_primary_serving(TimePoint now) const {
-  if (primary_) return may_serve() && now < get_lease_deadline();
-  const Heartbeat* peer = state_ ? find_reachable_peer(state_->primary, now) : nullptr;
-  return peer != nullptr && peer->holds_lease && peer->state && peer->state->epoch == state_->epoch;
+void GroupMember::set_epoch_start(Epoch epoch, uint64_t position) {
+  if (is_primary_of(epoch)) primary_->commits.set_epoch_start(position);
 }
 
-Duration GroupMember::get_round_trip(const std::string& name, TimePoint now) const {
-  return find_reachable_peer(name, now) != nullptr ? links_.at(name).round_trip : Duration::max();
+void GroupMember::record_acknowledgement(Epoch epoch, const Replica& replica, uint64_t position,
+                                         TimePoint now) {
+  if (!is_primary_of(epoch)) return;
+  primary_->standbys.record_acknowledgement(replica, position, now);
+  advance_commit_position(now);
 }
 
-bool GroupMember::is_in_sync(const std::string& name, const DiskState& disk) const {
-  const std::vector<Replica>& in_sync = state_->in_sync;
-  return disk.is_ready && disk.store_id == state_->store_id &&
-         std::count(in_sync.begin(), in_sync.end(), Replica{name, disk.disk_id}) > 0;
+void GroupMember::record_local_position(Epoch epoch, uint64_t position, TimePoint now) {
+  if (!is_primary_of(epoch) || !view_.state->is_single_copy) return;
+  primary_->commits.record_local_position(position);
+  advance_commit_position(now);
+}
+
+void GroupMember::record_stream_failure(Epoch epoch, const std::string& name) {
+  if (is_primary_of(epoch)) primary_->standbys.record_stream_failure(name);
+}
+
+tl::expected<std::string, std::string> GroupMember::find_successor(const std::string& name,
+                                                                   TimePoint now) const {
+  if (primary_) return select_successor(view_, primary_->standbys, name, now);
+  return tl::make_unexpected(fmt::format("{} is not the primary", view_.options.name));
+}
+
+void GroupMember::begin_handover(const std::string& successor, TimePoint now) {
+  if (primary_)
+    primary_->switchover.request_switchover(successor,
+                                            now + view_.options.timing.get_stall_timeout());
+}
+
+void GroupMember::step_down(const std::string& successor, TimePoint now) {
+  if (!primary_) return;
+  if (!get_planned_successor().empty()) slow_handover_time_ = now;
+  if (is_established()) {
+    view_.final_commit = {view_.state->epoch, get_commit_positions().with_local_disk};
+  }
+  primary_.reset();
+  // Otherwise the successor would keep this member in sync, and wait for its store to reopen.
+  if (view_.disk.is_promoted) view_.disk.is_ready = false;
+  release_epoch(successor, now);
+}
+
+void GroupMember::release_epoch(const std::string& successor, TimePoint now) {
+  promise_.release_epoch(view_, successor, now);
+  next_heartbeat_time_ = now;
+}
+
+bool GroupMember::may_overwrite(const Replica& replica) const {
+  if (!primary_) return false;
+  // In these cases a voter keeps its copy until the snapshot is complete: see `must_keep_store`. No
+  // third member can take its place in a group of two, or before it has completed a majority.
+  return is_established() || view_.options.members.size() == 2 ||
+         view_.state->commits_on_majority || std::ranges::count(view_.state->in_sync, replica) == 0;
 }
 
 bool GroupMember::must_keep_store(TimePoint now) const {
   // The first standby of a former single server has never held a copy that counted.
-  if (!state_ || state_->is_single_copy || (disk_.is_empty() && !disk_.is_damaged)) return false;
+  if (!view_.state || view_.state->is_single_copy ||
+      (view_.disk.is_empty() && !view_.disk.is_damaged))
+    return false;
   // All in-sync standbys may need a snapshot at once.
-  if (is_in_sync(options_.name, disk_)) return true;
-  return std::ranges::none_of(state_->in_sync, [&](const Replica& replica) {
-    const Heartbeat* peer = find_reachable_peer(replica.name, now);
-    return replica.name != state_->primary && peer != nullptr &&
-           is_in_sync(replica.name, peer->disk);
+  if (view_.is_in_sync(view_.options.name, view_.disk)) return true;
+  return std::ranges::none_of(view_.state->in_sync, [&](const Replica& replica) {
+    const Heartbeat* peer = view_.find_reachable_peer(replica.name, now);
+    return replica.name != view_.state->primary && peer != nullptr &&
+           view_.is_in_sync(replica.name, peer->disk);
   });
 }
 
-bool GroupMember::is_configured(const std::string& name) const {
-  return std::ranges::count(options_.members, name) > 0;
+bool GroupMember::is_listed_as_voter() const {
+  return view_.state &&
+         std::ranges::count(view_.state->in_sync, view_.options.name, &Replica::name) > 0;
 }
 
-bool GroupMember::is_state_usable() const {
-  if (!state_ || !is_state_confirmed_ || state_->epoch < disk_.tail.epoch) return false;
-  if (disk_.is_standalone) return is_in_sync(options_.name, disk_);
-  return !holds_other_store(disk_, *state_) && disk_.accepts_store(state_->store_id);
+uint64_t GroupMember::get_primary_used_bytes(TimePoint now) const {
+  const Heartbeat* peer = view_.state ? find_reachable_peer(view_.state->primary, now) : nullptr;
+  return peer != nullptr ? peer->disk.pool_used_bytes : UINT64_MAX;
+}
+
+bool GroupMember::may_stream_to(uint32_t protocol_version) const {
+  return primary_ ? view_.may_stream_to(protocol_version)
+                  : protocol_version >= view_.options.protocol_version;
+}
+
+bool GroupMember::is_rebuilt_without_all_copies() const {
+  return primary_ && view_.state->in_sync.size() == 1 && !view_.state->is_single_copy &&
+         std::ranges::any_of(view_.options.members, [&](const std::string& name) {
+           const auto peer = view_.peers.find(name);
+           return name != view_.options.name &&
+                  (peer == view_.peers.end() || peer->second.disk.is_empty());
+         });
 }
 
 Role GroupMember::get_role() const {
-  if (primary_) return {Role::Kind::kPrimary, state_->epoch, options_.name};
-  if (is_process_rolled_back_ || !is_state_usable() || state_->primary == options_.name) return {};
-  return {Role::Kind::kStandby, state_->epoch, state_->primary};
+  if (primary_) return {Role::Kind::kPrimary, view_.state->epoch, view_.options.name};
+  if (is_process_rolled_back_ || !view_.is_state_usable() ||
+      view_.state->primary == view_.options.name)
+    return {};
+  return {Role::Kind::kStandby, view_.state->epoch, view_.state->primary};
+}
+
+std::optional<uint64_t> GroupMember::find_primary_position(TimePoint time, TimePoint now) const {
+  const Heartbeat* peer =
+      view_.state ? view_.find_reachable_peer(view_.state->primary, now) : nullptr;
+  if (peer == nullptr || peer->echo_time < time || !peer->is_primary || !peer->holds_lease) {
+    return std::nullopt;
+  }
+  return view_.state->commits_on_majority ? peer->disk.tail.position : peer->disk.durable_position;
+}
+
+bool GroupMember::is_primary_serving(TimePoint now) const {
+  if (primary_) return may_serve() && now < get_lease_deadline();
+  const Heartbeat* peer =
+      view_.state ? view_.find_reachable_peer(view_.state->primary, now) : nullptr;
+  return peer != nullptr && peer->holds_lease && peer->state &&
+         peer->state->epoch == view_.state->epoch;
+}
+
+std::vector<std::string> GroupMember::list_slow_standbys(TimePoint now) const {
+  if (!primary_) {
+    const Heartbeat* peer =
+        view_.state ? view_.find_reachable_peer(view_.state->primary, now) : nullptr;
+    return peer != nullptr && peer->is_primary ? peer->slow_members : std::vector<std::string>{};
+  }
+  std::vector<std::string> names;
+  std::ranges::copy_if(view_.options.members, std::back_inserter(names),
+                       [&](const std::string& name) {
+                         return primary_->standbys.get_detector().is_standby_slow(name);
+                       });
+  return names;
+}
+
+std::vector<std::string> GroupMember::list_commit_blockers(TimePoint now) const {
+  if (!primary_) return {};
+  return primary_->commits.list_blockers(view_, primary_->standbys, now);
+}
+
+std::map<std::string, Duration> GroupMember::list_lags(TimePoint now) const {
+  if (!primary_) {
+    return is_primary_serving(now) ? view_.peers.at(view_.state->primary).lags
+                                   : std::map<std::string, Duration>{};
+  }
+  if (!is_established()) return {};
+  const CommitHistory& history = primary_->history;
+  std::map<std::string, Duration> lags = {
+      {view_.options.name, history.get_lag(view_.disk.durable_position, now)}};
+  for (const auto& [name, standby] : primary_->standbys.get_standbys()) {
+    if (now >= standby.lease_expiry) continue;  // Its disk may be gone.
+    lags[name] = history.get_lag(standby.acknowledged_position, now);
+  }
+  return lags;
+}
+
+CommitPositions GroupMember::get_commit_positions() const {
+  return primary_ ? primary_->commits.get_positions() : CommitPositions{};
+}
+
+TimePoint GroupMember::get_lease_deadline() const {
+  if (!primary_) return TimePoint::min();
+  return primary_->commits.get_lease_deadline(view_, primary_->standbys);
 }
 
 std::string GroupMember::describe_unavailability(TimePoint now) const {
-  if (!is_state_confirmed_)
-    return has_etcd_lost_state_ ? describe_etcd_fault() : "etcd is unavailable";
-  std::vector<std::string> unreachable;
-  std::vector<std::string> with_store;
-  std::string absent_store_reason;
-  for (const std::string& name : options_.members) {
-    const Heartbeat* peer = find_reachable_peer(name, now);
-    if (name != options_.name && peer == nullptr) {
-      unreachable.push_back(name);
-    } else if (!(peer != nullptr ? peer->disk : disk_).is_empty()) {
-      with_store.push_back(name);
-    } else if (!state_ && (peer != nullptr ? peer->disk : disk_).is_damaged) {
-      return fmt::format(
-          "the store of member {} is damaged, and may be the last copy; stop that member, save its "
-          "files with `rangefs export --salvage`, and start it with an empty data directory",
-          name);
-    } else if (const DiskState& disk = peer != nullptr ? peer->disk : disk_;
-               !disk.expected_store_id.empty()) {
-      absent_store_reason = describe_expected_store(name, disk);
-    }
-  }
-  if (!state_) {
-    if (!unreachable.empty()) {
-      return fmt::format("a new group needs all its members; unreachable: {}",
-                         fmt::join(unreachable, ", "));
-    }
-    if (!absent_store_reason.empty() && with_store.size() <= 1) return absent_store_reason;
-    return fmt::format("a new group needs exactly one store; members with a store: [{}]",
-                       fmt::join(with_store, ", "));
-  }
-  if (disk_.is_standalone && !is_in_sync(options_.name, disk_)) {
-    return "the group already has data, and so has this data directory; use an empty directory to "
-           "join the group, or, if the group's data is lost, stop all members and delete its etcd "
-           "key to rebuild it from this directory";
-  }
-  if (holds_other_store(disk_, *state_)) {
-    return fmt::format("the data directory holds store {}, but the group has store {}",
-                       get_data_store_id(disk_), state_->store_id);
-  }
-  if (!disk_.accepts_store(state_->store_id)) return describe_expected_store(options_.name, disk_);
-  if (state_->epoch < disk_.tail.epoch) {
-    return fmt::format("etcd has epoch {}, but the log has epoch {}", state_->epoch,
-                       disk_.tail.epoch);
-  }
-  const bool has_primary = !primary_ && now < election_not_before_;
-  if (now < get_lease_deadline() ||
-      (has_primary && now - primary_lease_time_ < options_.timing.lease)) {
-    return {};
-  }
-  if (std::string fault = describe_etcd_fault(); !fault.empty()) return fault;
-  if (has_peer_of_later_epoch(now)) return kOutdatedKeyMessage;
-  for (const std::string& name : options_.members) {
-    const Heartbeat* peer = find_reachable_peer(name, now);
-    if (name == options_.name ? disk_.lacks_snapshot_space
-                              : peer != nullptr && peer->disk.lacks_snapshot_space) {
-      return fmt::format(
-          "{0} has no space for a snapshot beside its previous copy; add space, or back up the "
-          "primary and restart {0} with an empty data directory",
-          name);
-    }
-  }
-  if (has_primary && election_not_before_ > now + options_.timing.lease) {
-    return fmt::format(
-        "the primary {} may hold a lease of up to {} ms from this member's previous process; "
-        "waiting for its end, or for a restart of that member",
-        state_->primary, options_.previous_lease / std::chrono::milliseconds{1});
-  }
-  if (has_primary) return fmt::format("the primary {} does not hold its lease", state_->primary);
-  if (is_in_sync(options_.name, disk_) && disk_.tail.position < state_->min_commit_position) {
-    return "this data directory lacks committed entries, so it is an older image; waiting for a "
-           "member that has them";
-  }
-  for (const std::string& name : options_.members) {
-    const Heartbeat* peer = find_reachable_peer(name, now);
-    if (primary_ && peer != nullptr && !may_stream_to(peer->protocol_version)) {
-      return fmt::format("waiting for a standby; {0} runs an earlier version, so upgrade {0}",
-                         name);
-    }
-    if (primary_ && peer != nullptr && is_in_sync(name, peer->disk) &&
-        find_standby({name, peer->disk.disk_id}) != nullptr &&
-        find_standby({name, peer->disk.disk_id})->has_stream_failed && !is_established()) {
-      return fmt::format(
-          "{0} cannot continue this log, and may hold the only other copy; start another member, "
-          "or restart {0} with an empty data directory",
-          name);
-    }
-  }
-  if (!is_etcd_available_) return "the in-sync set or primary must change, but etcd is unavailable";
-  std::vector<std::string> missing;
-  std::ranges::copy_if(unreachable, std::back_inserter(missing), [&](const std::string& name) {
-    return std::ranges::count(state_->in_sync, name, &Replica::name) > 0;
-  });
-  if (!is_disk_verified_ && !missing.empty()) {
-    return fmt::format(
-        "waiting for a primary; after a restart, this data directory may be older than those of "
-        "the unreachable in-sync members: [{}]; start them, with an empty data directory if one "
-        "has lost its disk",
-        fmt::join(missing, ", "));
-  }
-  return fmt::format("{}; unreachable members: [{}]",
-                     primary_ ? "waiting for an in-sync standby" : "waiting for a primary",
-                     fmt::join(unreachable, ", "));
+  return explain_unavailability(view_, promise_, primary_ ? &primary_->standbys : nullptr,
+                                primary_ ? &primary_->commits : nullptr, now);
 }
 
 }  // namespace rangefs

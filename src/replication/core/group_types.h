@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -34,7 +36,7 @@ struct GroupState {
   std::string primary;
   uint64_t primary_process_id = 0;  ///< A restarted primary needs a new epoch.
   std::string store_id;
-  /// Every replica listed here, the primary included, holds every committed entry.
+  /// The voters, the primary included. `get_quorum_size` of them hold each committed entry.
   std::vector<Replica> in_sync;
   /// The group began with the data of a single server, and no standby has joined yet. The primary
   /// serves alone meanwhile: its data has never had a second copy.
@@ -43,7 +45,28 @@ struct GroupState {
   uint64_t min_commit_position = 0;
   /// The log may have entries of this version. A primary raises it before it serves.
   uint32_t log_protocol_version = 1;
+  /// Any one voter may then lack committed entries. Never set for fewer than three voters.
+  bool commits_on_majority = false;
   bool operator==(const GroupState&) const = default;
+
+  [[nodiscard]] size_t get_quorum_size() const {
+    return commits_on_majority ? in_sync.size() / 2 + 1 : in_sync.size();
+  }
+  /// A rebuilt group counts versions from 1, while a member that kept running has the old state.
+  [[nodiscard]] bool is_later_than(const GroupState& other) const {
+    return epoch != other.epoch ? epoch > other.epoch : version > other.version;
+  }
+};
+
+/// How far the standbys' acknowledgements commit the primary's log.
+struct CommitPositions {
+  uint64_t with_local_disk = 0;     ///< Committed once it is durable on the primary's disk too.
+  uint64_t without_local_disk = 0;  ///< Never above `with_local_disk`.
+  bool operator==(const CommitPositions&) const = default;
+
+  [[nodiscard]] uint64_t get_committed(uint64_t local_durable_position) const {
+    return std::max(std::min(with_local_disk, local_durable_position), without_local_disk);
+  }
 };
 
 struct DiskState {
@@ -74,6 +97,13 @@ struct DiskState {
   uint64_t small_reply_byte_count = 0;
 
   [[nodiscard]] bool is_empty() const { return tail.position == 0; }
+  /// Empty if the disk has no data.
+  [[nodiscard]] const std::string& get_data_store_id() const {
+    return is_empty() ? damaged_store_id : store_id;
+  }
+  [[nodiscard]] bool holds_other_store(const std::string& id) const {
+    return !get_data_store_id().empty() && get_data_store_id() != id;
+  }
   [[nodiscard]] bool accepts_store(const std::string& id) const {
     return expected_store_id.empty() || expected_store_id == id;
   }
@@ -104,7 +134,7 @@ struct Heartbeat {
   /// `lease_epoch`.
   Epoch lease_epoch = 0;
   TimePoint lease_expiry;
-  /// The sender was the primary of `released_epoch`, has stopped serving, and proposes `successor`.
+  /// No primary up to `released_epoch` replies or commits any more. The last proposed `successor`.
   Epoch released_epoch = 0;
   std::string successor;
   uint32_t protocol_version = 1;           ///< See GroupMemberOptions.
@@ -117,8 +147,20 @@ struct Heartbeat {
   /// From a primary, the standbys that count as slow. From one that has just handed over because it
   /// was slow, itself.
   std::vector<std::string> slow_members;
-  bool is_disk_verified = false;  ///< The disk is known not to be an older image of itself.
-  bool holds_lease = false;       ///< The sender may reply to clients at `send_time`.
+  bool is_disk_verified = false;   ///< The disk is known not to be an older image of itself.
+  bool holds_lease = false;        ///< The sender may reply to clients at `send_time`.
+  bool is_promising = true;        ///< Some primary may still count on a lease from the sender.
+  bool is_state_confirmed = true;  ///< See GroupView. Version 5 does not say.
+  LogTail final_commit;            ///< See GroupView.
+  /// From a primary: for how long each member has lacked a committed entry.
+  std::map<std::string, Duration> lags;
+};
+
+/// The process `process_id` has served as the primary of `epoch`, and will never again reply or
+/// commit. A hint, which may be lost or delayed.
+struct ExitNotice {
+  Epoch epoch = 0;
+  uint64_t process_id = 0;
 };
 
 /// A linearizable read if `desired` is absent. Otherwise a compare-and-swap, in which an absent

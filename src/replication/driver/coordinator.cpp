@@ -18,6 +18,7 @@ GroupMemberOptions make_member_options(const GroupConfig& config, const std::str
                              .process_id = generate_random_id(),
                              .protocol_version = kProtocolVersion,
                              .timing = config.timing,
+                             .commits_on_all = config.commits_on_all,
                              .previous_lease = previous_lease};
   for (const MemberConfig& member : config.members) options.members.push_back(member.name);
   return options;
@@ -30,10 +31,11 @@ Duration get_process_cpu_time() {
 }  // namespace
 
 Coordinator::Coordinator(const GroupConfig& config, std::string name, const ReplicaDisk& disk,
-                         Duration previous_lease)
+                         ExitWatch& exit_watch, Duration previous_lease)
     : config_(config),
       name_(std::move(name)),
       disk_(disk),
+      exit_watch_(exit_watch),
       member_(make_member_options(config, name_, previous_lease), BootClock::now()),
       etcd_probe_client_(config.etcd, config.get_state_key(), config.timing.standby_timeout) {
   const DiskState state = disk_.get_state();
@@ -49,7 +51,7 @@ void Coordinator::start(PeerNetwork& network) {
   timer_thread_ = std::jthread(std::bind_front(&Coordinator::run_timer_thread, this));
   etcd_probe_thread_ = start_periodic_thread([this] {
     probe_etcd();
-    return 2 * config_.timing.lease;
+    return 2 * config_.timing.get_stall_timeout();
   });
 }
 
@@ -145,6 +147,13 @@ void Coordinator::receive_heartbeat(const Heartbeat& heartbeat) {
   });
 }
 
+void Coordinator::receive_exit_notice(const std::string& sender, const ExitNotice& notice) {
+  update_member(
+      [&](GroupMember& member, TimePoint now) { member.receive_exit_notice(notice, now); });
+  spdlog::warn("group {}: the process of member {}, the primary of epoch {}, has exited",
+               config_.name, sender, notice.epoch);
+}
+
 void Coordinator::record_unsupported_member(const std::string& name) {
   const std::lock_guard lock(mutex_);
   unsupported_members_.insert(name);
@@ -162,13 +171,21 @@ MemberList Coordinator::get_member_list() {
   return member_list_;
 }
 
-void Coordinator::record_acknowledgement(Epoch epoch, const Replica& replica,
-                                         LogPosition position) {
+std::optional<CommitPositions> Coordinator::record_acknowledgement(Epoch epoch,
+                                                                   const Replica& replica,
+                                                                   LogPosition position) {
   const std::lock_guard lock(mutex_);
   const bool was_serving = member_.may_serve();
   member_.record_acknowledgement(epoch, replica, position, BootClock::now());
-  publish_commit();
   if (!was_serving) member_condition_.notify_all();
+  return epoch == primary_epoch_ ? take_commit_positions() : std::nullopt;
+}
+
+void Coordinator::record_sent_batch(LogPosition last_position, size_t byte_count) {
+  LogPosition previous = sent_position_;
+  if (last_position > previous && sent_position_.compare_exchange_strong(previous, last_position)) {
+    sent_byte_count_ += byte_count;
+  }
 }
 
 void Coordinator::record_reply(size_t byte_count) {
@@ -192,15 +209,25 @@ bool Coordinator::record_local_position(Epoch epoch, LogPosition position) {
 }
 
 void Coordinator::publish_commit() {
+  if (const auto positions = take_commit_positions()) {
+    primary_store_->set_commit_positions(positions->with_local_disk, positions->without_local_disk);
+  }
+}
+
+std::optional<CommitPositions> Coordinator::take_commit_positions() {
   const bool is_current = member_.may_serve() && primary_store_ != nullptr &&
-                          member_.get_state()->epoch == primary_epoch_;
+                          member_.get_state()->epoch == primary_epoch_ && !exit_watch_.is_fenced();
+  if (is_current) {
+    exit_watch_.record_served_epoch({primary_epoch_, member_.get_state()->primary_process_id});
+  }
   // Every reply reads this cache line, so it is written only when it changes.
   const TimePoint deadline = is_current ? member_.get_lease_deadline() : TimePoint::min();
   if (deadline != lease_deadline_.load()) lease_deadline_ = deadline;
-  if (is_current && member_.get_commit_position() > published_position_) {
-    published_position_ = member_.get_commit_position();
-    primary_store_->set_replicated_position(published_position_);
-  }
+  const CommitPositions positions = member_.get_commit_positions();
+  if (!is_current || positions == get_commit_positions()) return std::nullopt;
+  published_position_ = positions.with_local_disk;
+  published_remote_position_ = positions.without_local_disk;
+  return positions;
 }
 
 std::string Coordinator::describe_etcd_errors() const {
@@ -228,11 +255,11 @@ void Coordinator::log_changes(TimePoint now) {
     logged_state_ = *state;
     std::vector<std::string> names;
     for (const Replica& replica : state->in_sync) names.push_back(replica.name);
-    spdlog::info("group {}: epoch {}, primary {}, in sync: {}", config_.name, state->epoch,
+    spdlog::info("group {}: epoch {}, primary {}, voters: {}", config_.name, state->epoch,
                  state->primary, fmt::join(names, ", "));
   }
   if (now < unavailability_log_time_) return;
-  unavailability_log_time_ = now + config_.timing.lease;
+  unavailability_log_time_ = now + config_.timing.get_stall_timeout();
   std::string unavailability_reason = describe_unavailability(now);
   // Every change of the primary is a brief outage, so only a reason that persists is logged.
   unavailability_sample_count_ = unavailability_reason == sampled_unavailability_reason_
@@ -263,7 +290,7 @@ void Coordinator::log_stalls(LogPosition durable_position, TimePoint now) {
                  get_milliseconds(previous));
     commit_time_ = now;
   }
-  const LogPosition position = std::min(member_.get_commit_position(), durable_position);
+  const LogPosition position = member_.get_commit_positions().get_committed(durable_position);
   std::vector<std::string> blockers;
   if (std::exchange(committed_position_, position) == position && member_.may_serve()) {
     blockers = member_.list_commit_blockers(now);
@@ -332,7 +359,7 @@ void Coordinator::set_primary_store(Epoch epoch, LogStore* store) {
   lease_deadline_ = TimePoint::min();
   primary_epoch_ = epoch;
   primary_store_ = store;
-  published_position_ = 0;
+  published_position_ = published_remote_position_ = 0;
   publish_commit();
 }
 
@@ -362,25 +389,34 @@ GroupStatus Coordinator::get_status() {
       .is_etcd_available = member_.is_etcd_available() && member_.describe_etcd_fault().empty(),
       .etcd_error = describe_etcd_errors(),
       .etcd_fault = member_.describe_etcd_fault(),
-      .unavailability_reason = describe_unavailability(now)};
+      .unavailability_reason = describe_unavailability(now),
+      .commits_on_majority = state.commits_on_majority};
+  const std::map<std::string, Duration> lags = member_.list_lags(now);
   const std::vector<std::string> slow_names = member_.list_slow_standbys(now);
   for (const MemberConfig& config : config_.members) {
     const Heartbeat* peer = member_.find_reachable_peer(config.name, now);
     const DiskState* disk = config.name == name_ ? &own_disk : peer ? &peer->disk : nullptr;
-    const bool is_in_sync =
+    const bool is_voter =
         std::any_of(state.in_sync.begin(), state.in_sync.end(), [&](const Replica& replica) {
           return replica.name == config.name &&
                  (disk == nullptr ||
                   (disk->disk_id == replica.disk_id && disk->store_id == state.store_id));
         });
-    status.members.push_back({config.name, disk != nullptr, is_in_sync,
-                              disk != nullptr ? disk->tail : LogTail{}, catch_up_[config.name],
-                              disk != nullptr && disk->is_out_of_space,
-                              config.name == name_ ? kProtocolVersion
-                              : peer               ? peer->protocol_version
-                                                   : 0,
-                              disk != nullptr && std::ranges::count(slow_names, config.name) > 0,
-                              unsupported_members_.contains(config.name)});
+    std::optional<Duration> lag;
+    if (const auto entry = lags.find(config.name); entry != lags.end()) lag = entry->second;
+    // Such a voter does not count in an election without the primary.
+    const bool is_unverified = config.name == name_ ? !member_.is_disk_verified()
+                                                    : peer != nullptr && !peer->is_disk_verified;
+    const bool is_following = is_voter && !is_unverified && (lag || !state.commits_on_majority);
+    const bool is_in_sync = is_following && (!state.commits_on_majority || lag <= kMaxInSyncLag);
+    status.members.push_back(
+        {config.name, disk != nullptr, is_in_sync, disk != nullptr ? disk->tail : LogTail{},
+         catch_up_[config.name], disk != nullptr && disk->is_out_of_space,
+         config.name == name_ ? kProtocolVersion
+         : peer               ? peer->protocol_version
+                              : 0,
+         disk != nullptr && std::ranges::count(slow_names, config.name) > 0,
+         unsupported_members_.contains(config.name), is_voter, is_following, lag});
   }
   return status;
 }

@@ -7,6 +7,8 @@
 #include <mutex>
 #include <thread>
 
+#include "replication/core/group_member.h"
+#include "replication/driver/exit_watch.h"
 #include "replication/membership/group_state_client.h"
 #include "replication/membership/replica_disk.h"
 #include "replication/transport/group_config.h"
@@ -15,9 +17,12 @@
 
 namespace rangefs {
 
+inline constexpr std::chrono::milliseconds kMaxInSyncLag{100};
+
 struct MemberStatus {
   std::string name;
   bool is_reachable = false;
+  /// `is_following`, and has every committed entry or trails by at most `kMaxInSyncLag`.
   bool is_in_sync = false;
   LogTail tail;
   std::string catch_up;  ///< The progress of a snapshot to or from this process, or empty.
@@ -25,6 +30,10 @@ struct MemberStatus {
   uint32_t protocol_version = 0;  ///< 0 if the member is unreachable.
   bool is_slow = false;
   bool is_unsupported = false;  ///< It is refused because of its version.
+  bool is_voter = false;
+  /// A voter that is not known to be silent, nor to have restarted since it last caught up.
+  bool is_following = false;
+  std::optional<Duration> lag;  ///< See GroupMember::list_lags.
 };
 
 /// The group as one member sees it.
@@ -38,6 +47,7 @@ struct GroupStatus {
   std::string etcd_error;             ///< Why the last request failed, or empty.
   std::string etcd_fault;             ///< See GroupMember::describe_etcd_fault.
   std::string unavailability_reason;  ///< See GroupMember::describe_unavailability.
+  bool commits_on_majority = false;
   std::vector<MemberStatus> members;
 };
 
@@ -49,7 +59,7 @@ class Coordinator {
 
   /// The arguments must outlive this object.
   Coordinator(const GroupConfig& config, std::string name, const ReplicaDisk& disk,
-              Duration previous_lease);
+              ExitWatch& exit_watch, Duration previous_lease);
 
   /// Starts the threads. `network` must stay valid until `stop` returns.
   void start(PeerNetwork& network);
@@ -58,20 +68,20 @@ class Coordinator {
   /// Runs `action` under the mutex, then the member's timers and effects.
   void update_member(Action action);
   void receive_heartbeat(const Heartbeat& heartbeat);
+  void receive_exit_notice(const std::string& sender, const ExitNotice& notice);
   /// Member `name` has connected with a version below `kMinPeerProtocolVersion`.
   void record_unsupported_member(const std::string& name);
   /// Tells the member whether etcd has its state and accepts writes. Blocks until etcd answers, or
   /// returns false.
   bool probe_etcd();
-  /// The commit path: runs no timers.
-  void record_acknowledgement(Epoch epoch, const Replica& replica, LogPosition position);
+  /// The commit path: runs no timers. The caller must pass a result to the store of `epoch`.
+  [[nodiscard]] std::optional<CommitPositions> record_acknowledgement(Epoch epoch,
+                                                                      const Replica& replica,
+                                                                      LogPosition position);
   /// Samples the packet loss of `channel`, the log stream to or from `member`, while it exists.
   void watch_stream(const std::string& member, const std::shared_ptr<Channel>& channel);
-  /// Takes no mutex.
-  void record_sent_batch(const LogBatch& batch) {
-    sent_position_ = batch.last.position;
-    sent_byte_count_ += batch.bytes.size();
-  }
+  /// Counts the batch if no other stream has reached `last_position`. Takes no mutex.
+  void record_sent_batch(LogPosition last_position, size_t byte_count);
   void record_reply(size_t byte_count);
   /// Returns whether the group is still a single copy.
   bool record_local_position(Epoch epoch, LogPosition position);
@@ -82,13 +92,16 @@ class Coordinator {
   std::pair<Role, std::stop_source> get_role();
   /// Until the next call, `store` (which may be null) receives the commit positions of `epoch`.
   void set_primary_store(Epoch epoch, LogStore* store);
-  /// The last position passed to that store, or 0.
-  [[nodiscard]] LogPosition get_commit_position() const { return published_position_; }
+  /// Lower bounds of the last positions passed to that store. Takes no mutex.
+  [[nodiscard]] CommitPositions get_commit_positions() const {
+    return {published_position_, published_remote_position_};
+  }
   /// Whether the primary of `epoch` holds its lease. Takes no mutex.
   [[nodiscard]] bool may_reply(Epoch epoch) const {
     // The deadline is loaded first: a later epoch is published before its deadline.
     const TimePoint deadline = lease_deadline_.load();
-    return primary_epoch_.load() == epoch && BootClock::now() < deadline;
+    return primary_epoch_.load() == epoch && BootClock::now() < deadline &&
+           !exit_watch_.is_fenced();
   }
 
   /// Shows `progress` in the status and, once a second, in the log. Null ends the report.
@@ -106,6 +119,8 @@ class Coordinator {
   };
 
   void publish_commit();
+  /// Publishes the lease, and returns the positions if the store must get them.
+  std::optional<CommitPositions> take_commit_positions();
   void adopt_member_list(const Heartbeat& heartbeat);
   [[nodiscard]] std::string describe_etcd_errors() const;
   [[nodiscard]] std::string describe_unavailability(TimePoint now) const;
@@ -118,9 +133,11 @@ class Coordinator {
   const GroupConfig& config_;
   const std::string name_;
   const ReplicaDisk& disk_;
+  ExitWatch& exit_watch_;
   std::atomic<TimePoint> lease_deadline_ = TimePoint::min();
   std::atomic<Epoch> primary_epoch_ = 0;
   alignas(64) std::atomic<LogPosition> published_position_ = 0;
+  std::atomic<LogPosition> published_remote_position_ = 0;
   std::atomic<LogPosition> sent_position_ = 0;
   std::atomic<uint64_t> sent_byte_count_ = 0;
   std::atomic<uint64_t> reply_byte_count_ = 0;

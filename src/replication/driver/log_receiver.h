@@ -13,11 +13,13 @@ struct LogReceiver {
   const PeerNetwork& network;
   Coordinator& coordinator;
   ReplicaDisk& disk;
-  std::function<void()> on_stream_end;  ///< Runs if the connection had lasted for a lease.
 
   /// Keeps `disk` a copy of the primary of `role`, reconnecting as necessary, until `stop_token` is
   /// stopped. Fails only if the local disk does.
   IoResult<> follow_primary(const Role& role, const std::stop_token& stop_token) const;
+
+ private:
+  IoResult<> receive_streams(const Role& role, const std::stop_token& stop_token) const;
 };
 
 }  // namespace rangefs

@@ -1,16 +1,17 @@
 #include "replication/driver/log_sender.h"
 
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "base/periodic_thread.h"
+#include "base/scheduling.h"
 
 namespace rangefs {
 namespace {
 
-/// Each may pin a buffer of the store. Older batches are read from the log.
-constexpr size_t kMaxRecentBatchCount = 32;
+constexpr std::chrono::microseconds kEpochRecordPollInterval{200};
 
 tl::unexpected<NetError> convert_error(const IoError& error) {
   return make_net_error(EIO, error.message);
@@ -21,11 +22,10 @@ tl::unexpected<NetError> convert_error(const IoError& error) {
 LogSender::LogSender(Epoch epoch, ReplicatedLog& store, Coordinator& coordinator,
                      GroupTiming timing)
     : epoch_(epoch), store_(store), coordinator_(coordinator), timing_(timing) {
-  store_.set_batch_listener([this](const LogBatch& batch) { publish_batch(batch); });
-  single_copy_thread_ = std::jthread(std::bind_front(&LogSender::commit_single_copy, this));
+  local_disk_thread_ = std::jthread(std::bind_front(&LogSender::report_local_disk, this));
   pool_limit_thread_ = start_periodic_thread([this] {
     update_pool_limit();
-    return timing_.lease / 4;
+    return timing_.get_stall_timeout() / 4;
   });
 }
 
@@ -45,13 +45,18 @@ void LogSender::update_pool_limit() {
   store_.set_pool_limit(limit_bytes.value_or(UINT64_MAX));
 }
 
-// Takes the place of a standby's acknowledgements until the first one has joined.
-void LogSender::commit_single_copy(const std::stop_token& stop_token) {
-  LogPosition position = 0;
-  while (coordinator_.record_local_position(epoch_, position)) {
-    std::unique_lock lock(mutex_);
-    if (!batch_condition_.wait(lock, stop_token, [&] { return last_position_ > position; })) return;
-    position = last_position_;
+// The member otherwise sees the local disk only when its timers run.
+void LogSender::report_local_disk(const std::stop_token& stop_token) {
+  while (get_epoch(store_.get_local_durable_position()) < epoch_) {
+    if (stop_token.stop_requested()) return;
+    std::this_thread::sleep_for(kEpochRecordPollInterval);
+  }
+  coordinator_.update_member([](GroupMember&, TimePoint) {});
+  // This takes the place of a standby's acknowledgements until the first one has joined.
+  while (!stop_token.stop_requested()) {
+    const LogPosition position = store_.get_last_cursor().position;
+    if (!coordinator_.record_local_position(epoch_, position)) return;
+    store_.wait_for_batch(position, timing_.get_stall_timeout(), stop_token);
   }
 }
 
@@ -62,24 +67,9 @@ void LogSender::close_older_streams() {
   }
 }
 
-void LogSender::publish_batch(const LogBatch& batch) {
-  coordinator_.record_sent_batch(batch);
-  const std::lock_guard lock(mutex_);
-  last_position_ = batch.last.position;
-  batch_condition_.notify_one();
-  for (Subscriber& subscriber : subscribers_) {
-    if (subscriber.recent_batches.size() == kMaxRecentBatchCount) {
-      subscriber.recent_batches.pop_front();
-    }
-    subscriber.recent_batches.push_back(batch);
-    subscriber.condition.notify_one();
-  }
-}
-
 void LogSender::close_subscriber(Subscriber& subscriber) {
-  subscriber.is_closed = true;
+  subscriber.stop_source.request_stop();
   subscriber.stream.shut_down();
-  subscriber.condition.notify_one();
   progress_condition_.notify_all();
 }
 
@@ -140,6 +130,7 @@ void LogSender::serve_standby(const std::shared_ptr<Channel>& channel, const Hel
 
 NetResult<void> LogSender::answer_requests(Subscriber& subscriber) {
   Channel& channel = *subscriber.channel;
+  LogStreamSender core(store_, timing_);
   while (true) {
     const auto request = channel.receive_message(kTransferTimeout);
     RANGEFS_RETURN_IF_ERROR(request);
@@ -151,15 +142,14 @@ NetResult<void> LogSender::answer_requests(Subscriber& subscriber) {
         !XdrReader(request->payload)(log_request)) {
       return Channel::reject(*request);
     }
-    IoResult<LogBatch> batch = store_.read_batch(log_request.cursor);
-    if (batch) return send_log(subscriber, std::move(*batch));
-    // A snapshot does not need the unreadable part of the log.
-    if (batch.error().kind != IoErrorKind::kNotInLog) {
-      spdlog::warn("cannot send the log to {}: {}", subscriber.replica.name, batch.error().message);
+    const LogStreamSender::Answer answer = core.answer_request(log_request);
+    if (answer.kind == LogStreamSender::Answer::Kind::kStream) return send_log(subscriber, core);
+    if (!answer.read_error.empty()) {
+      spdlog::warn("cannot send the log to {}: {}", subscriber.replica.name, answer.read_error);
     }
-    const std::optional<LogPosition> fork = store_.find_fork_position(log_request.cursor.position);
-    if (fork && log_request.can_rewind) {
-      RANGEFS_RETURN_IF_ERROR(channel.send_value(PeerMessageType::kRewind, *fork, timing_.lease));
+    if (answer.kind == LogStreamSender::Answer::Kind::kRewind) {
+      RANGEFS_RETURN_IF_ERROR(channel.send_value(PeerMessageType::kRewind, answer.fork_position,
+                                                 timing_.get_stall_timeout()));
       continue;
     }
     coordinator_.update_member([&](GroupMember& member, TimePoint) {
@@ -171,7 +161,7 @@ NetResult<void> LogSender::answer_requests(Subscriber& subscriber) {
       return make_net_error(EAGAIN, "it needs a snapshot, but must first leave the in-sync set");
     }
     RANGEFS_RETURN_IF_ERROR(
-        channel.send_message(PeerMessageType::kSnapshotRequired, {}, timing_.lease));
+        channel.send_message(PeerMessageType::kSnapshotRequired, {}, timing_.get_stall_timeout()));
   }
 }
 
@@ -189,78 +179,64 @@ NetResult<void> LogSender::send_snapshot(Subscriber& subscriber, std::string_vie
   }
 }
 
-NetResult<void> LogSender::send_log(Subscriber& subscriber, LogBatch batch) {
+NetResult<void> LogSender::send_log(Subscriber& subscriber, LogStreamSender& core) {
+  request_short_time_slice();  // Every commit waits for this thread, and for the one that it
+                               // starts.
+  pthread_setname_np(pthread_self(), "log-send");
   const std::jthread receiver([&] { receive_acknowledgements(subscriber); });
+  const std::stop_token stop_token = subscriber.stop_source.get_token();
   NetResult<void> result;
   while (result) {
-    const LogPosition commit_position =
-        std::min(coordinator_.get_commit_position(), store_.get_local_durable_position());
-    result = subscriber.stream.send_batch({commit_position, batch.bytes, subscriber.stream_id},
-                                          BootClock::now());
-    if (!result) break;
-    IoResult<LogBatch> next = wait_for_batch(subscriber, batch.last);
-    if (next) {
-      batch = std::move(*next);
-    } else {
-      result = convert_error(next.error());
+    const TimePoint now = BootClock::now();
+    auto batch = core.take_batch(coordinator_.get_commit_positions(), now);
+    if (stop_token.stop_requested()) {
+      result = make_net_error(EIO, "the connection was closed");
+    } else if (!batch) {
+      result = convert_error(batch.error());
+    } else if (*batch) {
+      coordinator_.record_sent_batch(core.get_position(), (*batch)->bytes.size());
+      (*batch)->stream_id = subscriber.stream_id;
+      result = subscriber.stream.send_batch(**batch, now);
     }
+    if (!result) break;
+    store_.wait_for_batch(core.get_position(), core.get_keepalive_time() - now, stop_token);
+    const TimePoint batch_time = core.get_batch_time(subscriber.acknowledged_position);
+    if (batch_time > now) std::this_thread::sleep_for(batch_time - BootClock::now());
   }
   subscriber.stream.shut_down();
   return result;
 }
 
-// Returns an empty batch when a keepalive is due.
-IoResult<LogBatch> LogSender::wait_for_batch(Subscriber& subscriber, const LogCursor& cursor) {
-  std::deque<LogBatch>& recent = subscriber.recent_batches;
-  std::unique_lock lock(mutex_);
-  const auto has_recent_batch = [&] {
-    while (!recent.empty() && recent.front().last.position <= cursor.position) recent.pop_front();
-    return !recent.empty();
-  };
-  if (subscriber.is_caught_up && !subscriber.condition.wait_for(lock, timing_.lease / 4, [&] {
-        return subscriber.is_closed || has_recent_batch();
-      })) {
-    return LogBatch{.previous = cursor, .last = cursor};
-  }
-  if (subscriber.is_closed) return make_io_error(IoErrorKind::kIo, "the connection was closed");
-  subscriber.is_caught_up = has_recent_batch() && recent.front().previous == cursor;
-  if (subscriber.is_caught_up) {
-    LogBatch batch = std::move(recent.front());
-    recent.pop_front();
-    return batch;
-  }
-  lock.unlock();
-  IoResult<LogBatch> batch = store_.read_batch(cursor);
-  lock.lock();
-  subscriber.is_caught_up = batch && batch->bytes.empty();
-  return batch;
-}
-
 void LogSender::receive_acknowledgements(Subscriber& subscriber) {
+  pthread_setname_np(pthread_self(), "log-acknowledge");
   while (const auto position = subscriber.channel->receive_value<LogPosition>(
              PeerMessageType::kAcknowledgement, kTransferTimeout)) {
-    coordinator_.record_acknowledgement(epoch_, subscriber.replica, *position);
-    const std::lock_guard lock(mutex_);
     subscriber.acknowledged_position = *position;
+    if (const auto commits =
+            coordinator_.record_acknowledgement(epoch_, subscriber.replica, *position)) {
+      store_.complete_commits(commits->with_local_disk, commits->without_local_disk);
+    }
+    const std::lock_guard lock(mutex_);
     progress_condition_.notify_all();
   }
   const std::lock_guard lock(mutex_);
   close_subscriber(subscriber);
 }
 
-void LogSender::wait_for_acknowledgements(Duration timeout) {
+// Every other log is then a prefix of that standby's.
+void LogSender::wait_for_acknowledgement(const std::string& name, Duration timeout) {
+  const LogPosition position = store_.get_last_cursor().position;
   std::unique_lock lock(mutex_);
   progress_condition_.wait_for(lock, timeout, [&] {
-    return std::all_of(subscribers_.begin(), subscribers_.end(), [&](const Subscriber& entry) {
-      return entry.is_closed || entry.acknowledged_position == 0 ||
-             entry.acknowledged_position >= last_position_;
+    return std::ranges::all_of(subscribers_, [&](const Subscriber& entry) {
+      return entry.replica.name != name || entry.stop_source.stop_requested() ||
+             entry.acknowledged_position >= position;
     });
   });
 }
 
 void LogSender::stop() {
-  store_.set_batch_listener({});
-  single_copy_thread_ = {};
+  local_disk_thread_ = {};
   pool_limit_thread_ = {};
   std::unique_lock lock(mutex_);
   is_stopped_ = true;

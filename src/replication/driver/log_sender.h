@@ -1,10 +1,10 @@
 #pragma once
 
 #include <condition_variable>
-#include <deque>
 #include <list>
 #include <mutex>
 
+#include "replication/core/log_stream_sender.h"
 #include "replication/driver/coordinator.h"
 #include "replication/transport/striped_stream.h"
 
@@ -12,11 +12,11 @@ namespace rangefs {
 
 /// The primary's end of the log streams of one epoch. Thread-safe.
 ///
-/// A standby that keeps up gets each batch from memory while the primary writes it to its own disk.
-/// One that falls behind reads the log, and one that is beyond the log gets a snapshot.
+/// Each standby has a thread that sends and one that reads acknowledgements, so none delays
+/// another, and none waits for the primary's disk. LogStreamSender decides what they send.
 class LogSender {
  public:
-  /// Becomes the batch listener of `store`, which must stay valid until `stop` returns.
+  /// `store` must stay valid until `stop` returns.
   LogSender(Epoch epoch, ReplicatedLog& store, Coordinator& coordinator, GroupTiming timing);
 
   /// Serves one connection until it fails, or until the same standby connects again.
@@ -24,8 +24,8 @@ class LogSender {
   /// Ends the streams to members of earlier protocol versions. Precondition: the member
   /// `may_serve`.
   void close_older_streams();
-  /// Waits until each standby that keeps up has acknowledged every batch so far.
-  void wait_for_acknowledgements(Duration timeout);
+  /// Waits until standby `name` has acknowledged the whole log, or its stream has ended.
+  void wait_for_acknowledgement(const std::string& name, Duration timeout);
   /// Ends all streams, and refuses new ones.
   void stop();
 
@@ -42,22 +42,17 @@ class LogSender {
     uint64_t stream_id;
     std::shared_ptr<Channel> channel;
     StripedStream stream{channel};
-    std::deque<LogBatch> recent_batches;
-    std::condition_variable condition;
-    bool is_caught_up = false;
-    bool is_closed = false;
-    LogPosition acknowledged_position = 0;
+    std::stop_source stop_source;
+    std::atomic<LogPosition> acknowledged_position = 0;
   };
 
-  void publish_batch(const LogBatch& batch);
-  void commit_single_copy(const std::stop_token& stop_token);
+  void report_local_disk(const std::stop_token& stop_token);
   void update_pool_limit();
   void serve_further_channel(const std::shared_ptr<Channel>& channel, const Hello& hello);
   void close_subscriber(Subscriber& subscriber);
   NetResult<void> answer_requests(Subscriber& subscriber);
   NetResult<void> send_snapshot(Subscriber& subscriber, std::string_view manifest);
-  NetResult<void> send_log(Subscriber& subscriber, LogBatch batch);
-  IoResult<LogBatch> wait_for_batch(Subscriber& subscriber, const LogCursor& cursor);
+  NetResult<void> send_log(Subscriber& subscriber, LogStreamSender& core);
   void receive_acknowledgements(Subscriber& subscriber);
 
   const Epoch epoch_;
@@ -68,10 +63,8 @@ class LogSender {
   std::condition_variable progress_condition_;
   std::list<Subscriber> subscribers_;
   uint64_t last_stream_id_ = 0;
-  LogPosition last_position_ = 0;
   bool is_stopped_ = false;
-  std::condition_variable_any batch_condition_;
-  std::jthread single_copy_thread_;
+  std::jthread local_disk_thread_;
   std::jthread pool_limit_thread_;
 };
 

@@ -56,8 +56,11 @@ tl::expected<std::unique_ptr<ReplicaNode>, std::string> ReplicaNode::start(
   const auto recorded = node->disk_->record_settings(
       node->config_path_, std::max(previous_lease, node->config_.timing.lease));
   if (!recorded) return tl::make_unexpected(recorded.error().message);
-  node->coordinator_ =
-      std::make_unique<Coordinator>(node->config_, node->name_, *node->disk_, previous_lease);
+  auto exit_watch = ExitWatch::create(node->config_, node->name_);
+  if (!exit_watch) return tl::make_unexpected(exit_watch.error().message);
+  node->exit_watch_ = std::move(*exit_watch);
+  node->coordinator_ = std::make_unique<Coordinator>(node->config_, node->name_, *node->disk_,
+                                                     *node->exit_watch_, previous_lease);
   return node;
 }
 
@@ -66,6 +69,8 @@ void ReplicaNode::run() {
                format_endpoint(get_local_endpoint(listener_.get())));
   PeerNetwork::Handlers handlers;
   handlers.receive_heartbeat = std::bind_front(&Coordinator::receive_heartbeat, coordinator_.get());
+  handlers.receive_exit_notice =
+      std::bind_front(&Coordinator::receive_exit_notice, coordinator_.get());
   handlers.record_unsupported_member =
       std::bind_front(&Coordinator::record_unsupported_member, coordinator_.get());
   handlers.serve_standby = std::bind_front(&ReplicaNode::serve_standby, this);
@@ -107,7 +112,7 @@ IoResult<std::shared_ptr<StoreSlot::Reference>> ReplicaNode::acquire_current_sto
   const GroupStatus status = get_status();
   const bool is_current =
       std::all_of(status.members.begin(), status.members.end(), [&](const MemberStatus& member) {
-        return (member.name != name_ || member.is_in_sync) &&
+        return (member.name != name_ || member.is_voter) &&
                (member.name != status.primary || member.is_reachable);
       });
   // A primary without its lease may have been replaced.
@@ -118,14 +123,21 @@ IoResult<std::shared_ptr<StoreSlot::Reference>> ReplicaNode::acquire_current_sto
                        name_);
 }
 
+bool ReplicaNode::is_group_serving() {
+  return coordinator_->wait_until({}, {}, [](const GroupMember& member) {
+    return member.is_primary_serving(BootClock::now());
+  });
+}
+
 IoResult<> ReplicaNode::wait_for_acknowledged_entries() {
   const TimePoint start_time = BootClock::now();
   std::optional<LogPosition> position;
-  if (coordinator_->wait_until({}, 3 * config_.timing.lease, [&](const GroupMember& member) {
-        if (!position) position = member.find_primary_position(start_time, BootClock::now());
-        return (member.may_serve() && BootClock::now() < member.get_lease_deadline()) ||
-               (position && disk_->get_state().durable_position >= *position);
-      })) {
+  if (coordinator_->wait_until(
+          {}, 3 * config_.timing.get_stall_timeout(), [&](const GroupMember& member) {
+            if (!position) position = member.find_primary_position(start_time, BootClock::now());
+            return (member.may_serve() && BootClock::now() < member.get_lease_deadline()) ||
+                   (position && disk_->get_state().durable_position >= *position);
+          })) {
     return {};
   }
   return make_io_error(IoErrorKind::kInvalid,
@@ -141,8 +153,7 @@ void ReplicaNode::serve_standby(const std::shared_ptr<Channel>& channel, const H
 }
 
 void ReplicaNode::run_roles(const std::stop_token& stop_token) {
-  const LogReceiver receiver{name_,         config_.timing, *network_,
-                             *coordinator_, *disk_,         hooks_.on_primary_lost};
+  const LogReceiver receiver{name_, config_.timing, *network_, *coordinator_, *disk_};
   while (!stop_token.stop_requested()) {
     std::pair<Role, std::stop_source> current = coordinator_->get_role();
     const std::stop_callback on_stop(stop_token, [&] { current.second.request_stop(); });
@@ -167,7 +178,7 @@ void ReplicaNode::run_roles(const std::stop_token& stop_token) {
 
 // GroupMember sees only the log. If the block pool stalls, writes wait before they reach that.
 void ReplicaNode::watch_primary_store(LogStore& store, const std::stop_token& stop_token) {
-  const Duration interval = config_.timing.lease;
+  const Duration interval = config_.timing.get_stall_timeout();
   std::weak_ptr<void> probe;  // Owned by the callback that waits in the store.
   StoreStatistics previous;
   LogPosition previous_position = 0;  // Until it commits, the standbys may cause the wait.
@@ -227,7 +238,7 @@ IoResult<> ReplicaNode::run_primary(Epoch epoch, const std::stop_token& stop_tok
     sender_ = sender;
     lock.unlock();
     while (!is_serving && !stop_token.stop_requested()) {
-      is_serving = coordinator_->wait_until(stop_token, config_.timing.lease,
+      is_serving = coordinator_->wait_until(stop_token, config_.timing.get_stall_timeout(),
                                             std::mem_fn(&GroupMember::may_serve));
     }
   }
@@ -254,6 +265,7 @@ IoResult<> ReplicaNode::run_primary(Epoch epoch, const std::stop_token& stop_tok
   coordinator_->update_member([&](GroupMember& member, TimePoint now) {
     if (member.get_role().epoch == epoch) member.begin_handover(successor, now);
   });
+  if (is_serving && !successor.empty()) hooks_.finish_handover();
   store.stop();
   lock.lock();
   sender_.reset();
@@ -261,8 +273,9 @@ IoResult<> ReplicaNode::run_primary(Epoch epoch, const std::stop_token& stop_tok
   coordinator_->update_member([&](GroupMember& member, TimePoint) {
     if (successor.empty()) successor = member.get_planned_successor();
   });
-  // With equal logs, nobody needs a snapshot afterwards.
-  if (!successor.empty()) sender->wait_for_acknowledgements(config_.timing.standby_timeout / 2);
+  // With the longest log, the successor wins the election.
+  if (!successor.empty())
+    sender->wait_for_acknowledgement(successor, config_.timing.standby_timeout / 2);
   coordinator_->update_member([&](GroupMember& member, TimePoint now) {
     if (member.get_role().epoch == epoch) member.step_down(successor, now);
   });
@@ -275,7 +288,7 @@ IoResult<> ReplicaNode::run_primary(Epoch epoch, const std::stop_token& stop_tok
 tl::expected<std::string, std::string> ReplicaNode::switch_over(const std::string& successor) {
   RANGEFS_RETURN_IF_ERROR(hand_over(successor));
   std::string primary;
-  const Duration timeout = config_.timing.disk_timeout + 3 * config_.timing.lease;
+  const Duration timeout = config_.timing.disk_timeout + 3 * config_.timing.get_stall_timeout();
   if (!coordinator_->wait_until({}, timeout, [&](const GroupMember& member) {
         primary = member.get_state()->primary;
         return member.is_primary_serving(BootClock::now());
@@ -299,7 +312,7 @@ tl::expected<void, std::string> ReplicaNode::hand_over(const std::string& succes
         fmt::format("{} is not the primary{}", name_,
                     role.primary.empty() ? "" : "; run this on " + role.primary));
   }
-  const Duration timeout = 3 * config_.timing.lease;
+  const Duration timeout = 3 * config_.timing.get_stall_timeout();
   // A release of the epoch cannot be undone, and the successor's report on etcd is one poll old.
   // A process that stops loses nothing by trying.
   const TimePoint probe_deadline = BootClock::now() + timeout;
@@ -310,6 +323,7 @@ tl::expected<void, std::string> ReplicaNode::hand_over(const std::string& succes
     }
     std::this_thread::sleep_for(config_.timing.get_heartbeat_interval());
   }
+  hooks_.prepare_handover();
   tl::expected<std::string, std::string> selected;
   coordinator_->update_member([&](GroupMember& member, TimePoint now) {
     selected = member.find_successor(successor, now);

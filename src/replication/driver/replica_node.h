@@ -27,12 +27,14 @@ struct ReplicaNodeHooks {
   /// Both arguments stay valid until `stop_service` returns.
   std::function<tl::expected<void, std::string>(LogStore& store, std::function<bool()> may_reply)>
       start_service;
+  /// Precedes a switchover, while that instance still serves. On the caller's thread.
+  std::function<void()> prepare_handover = [] {};
+  /// That instance has sent its last reply before a switchover, and may still write to the store.
+  std::function<void()> finish_handover = [] {};
   /// Destroys that instance. `may_reply` is already false and the store is already stopped.
   std::function<void()> stop_service;
   /// Whether that instance has everything from etcd that it needs to reply.
   std::function<bool()> is_service_ready = [] { return true; };
-  /// A log stream from the primary has ended, so a failover may have begun. On the node's thread.
-  std::function<void()> on_primary_lost = [] {};
   /// The node cannot continue, and the process should exit. Runs on any thread; must not block.
   std::function<void(const std::string& message)> on_failure;
 };
@@ -54,6 +56,8 @@ class ReplicaNode {
   /// serves. Fails if none does, or another one than a given `successor`.
   tl::expected<std::string, std::string> switch_over(const std::string& successor);
   [[nodiscard]] GroupStatus get_status() { return coordinator_->get_status(); }
+  /// Whether this member or a reachable one is the primary and holds its lease.
+  [[nodiscard]] bool is_group_serving();
   [[nodiscard]] MemberList get_member_list() { return coordinator_->get_member_list(); }
   /// The store of the primary, or of a standby that is in sync and reaches the primary.
   [[nodiscard]] IoResult<std::shared_ptr<StoreSlot::Reference>> acquire_current_store();
@@ -62,6 +66,7 @@ class ReplicaNode {
   [[nodiscard]] IoResult<> wait_for_acknowledged_entries();
   /// Replies to clients share the link with the log streams, and so explain a slow network.
   void record_reply(size_t byte_count) { coordinator_->record_reply(byte_count); }
+  [[nodiscard]] ExitWatch& get_exit_watch() { return *exit_watch_; }
   [[nodiscard]] const GroupConfig& get_config() const { return config_; }
 
  private:
@@ -83,6 +88,7 @@ class ReplicaNode {
   ReplicaNodeHooks hooks_;
   UniqueFd listener_;
   std::unique_ptr<ReplicaDisk> disk_;
+  std::unique_ptr<ExitWatch> exit_watch_;
   std::unique_ptr<Coordinator> coordinator_;
   std::unique_ptr<PeerNetwork> network_;
   std::unique_ptr<RepairClient> repair_client_;

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "replication/core/group_member.h"
+#include "replication/core/group_options.h"
 #include "replication/membership/json_file.h"
 
 namespace rangefs {

@@ -7,7 +7,7 @@
 #include <memory>
 #include <mutex>
 
-#include "replication/core/group_types.h"
+#include "replication/core/replica_storage.h"
 #include "replication/membership/member_record.h"
 #include "replication/membership/store_id_file.h"
 #include "replication/membership/store_slot.h"
@@ -19,7 +19,7 @@ uint64_t generate_random_id();
 
 /// The data directory of a group member: its store, and its identity in the file replica.json.
 /// `get_state`, `get_slot` and `record_settings` are thread-safe; one thread makes all other calls.
-class ReplicaDisk {
+class ReplicaDisk final : public ReplicaStorage {
  public:
   /// Locks the directory and opens or initializes its store. Fails if that has data, and
   /// `store_id_file` names another one.
@@ -27,11 +27,15 @@ class ReplicaDisk {
       const std::filesystem::path& directory, const std::string& group, StoreOptions options,
       const std::filesystem::path& store_id_file = {});
 
-  ~ReplicaDisk() { close_store(); }
+  ~ReplicaDisk() override { close_store(); }
 
-  [[nodiscard]] DiskState get_state() const;
-  /// Null if the directory holds an incomplete snapshot or a corrupt store.
-  [[nodiscard]] LogStore* get_store() { return store_.get(); }
+  [[nodiscard]] DiskState get_state() const override;
+  [[nodiscard]] LogStore* get_store() override { return store_.get(); }
+  IoResult<> reopen_store() override;
+  IoResult<bool> rewind_log(LogPosition position) override;
+  IoResult<std::unique_ptr<SnapshotInstaller>> create_installer(bool needs_full_copy) override;
+  IoResult<> discard_identity() override;
+  void set_lacks_snapshot_space(bool lacks_space) override { lacks_snapshot_space_ = lacks_space; }
 
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   /// Holds the store while it is open.
@@ -39,20 +43,8 @@ class ReplicaDisk {
   /// Applies to the open store and to later ones. See `LogStore::set_repair_source`.
   void set_repair_source(RepairSource source);
 
-  /// Opens the store as a standby, closing it first if necessary.
-  IoResult<> reopen_store();
   /// Records that the store belongs to the group from now on, and makes it the primary.
   IoResult<> promote_store(Epoch epoch);
-  /// Discards the log after `position`, and reopens the store. Returns false if that is impossible.
-  IoResult<bool> rewind_log(LogPosition position);
-  /// Closes the store. Call `discard_identity` before the chunk that ends this copy, and
-  /// `reopen_store` after destroying the installer. `needs_full_copy` is for a disk that an earlier
-  /// attempt has filled.
-  IoResult<std::unique_ptr<SnapshotInstaller>> create_installer(bool needs_full_copy);
-  /// Durably selects a new disk ID, so that no in-sync set includes this copy.
-  IoResult<> discard_identity();
-
-  void set_lacks_snapshot_space(bool lacks_space) { lacks_snapshot_space_ = lacks_space; }
 
   /// The longest primary lease that an earlier process of this directory may have granted.
   [[nodiscard]] Duration get_previous_lease() const;

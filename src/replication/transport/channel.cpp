@@ -71,6 +71,12 @@ void Channel::limit_backlog_size(int size) {
   setsockopt(stream_.get_descriptor(), SOL_SOCKET, SO_SNDBUF, &buffer_size, sizeof(buffer_size));
 }
 
+void Channel::set_delivery_timeout(Duration timeout) {
+  const unsigned milliseconds = timeout / std::chrono::milliseconds{1};
+  setsockopt(stream_.get_descriptor(), IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds,
+             sizeof(milliseconds));
+}
+
 tl::unexpected<NetError> Channel::reject(const Message& message) {
   return make_net_error(EPROTO, fmt::format("unexpected or malformed message of type {}",
                                             static_cast<uint32_t>(message.type)));

@@ -54,6 +54,8 @@ class Channel {
   }
   /// A send then blocks while the kernel holds about `size` bytes.
   void limit_backlog_size(int size);
+  /// The connection fails if the peer's kernel does not acknowledge data within `timeout`.
+  void set_delivery_timeout(Duration timeout);
   void shut_down() { stream_.shut_down(); }
 
  private:

@@ -166,22 +166,29 @@ GroupConfig parse_group(const toml::table& root, const std::filesystem::path& di
   const ConfigTable table(
       &root, "",
       {"name", "root_group", "referral_addresses", "secret_file", "primary_lease_milliseconds",
-       "standby_timeout_milliseconds", "lag_tolerance_milliseconds", "etcd", "member"});
+       "standby_timeout_milliseconds", "lag_tolerance_milliseconds", "commit", "etcd", "member"});
   GroupConfig config{.name = table.get_name(),
                      .root_group = table.get_name("root_group", table.get_name()),
                      .secret = read_secret(table, directory),
                      .etcd = parse_etcd(root, directory)};
+  const std::string commit_rule = table.get_string("commit", "majority");
+  config.commits_on_all = commit_rule == "all";
+  if (!config.commits_on_all && commit_rule != "majority") {
+    table.reject("commit", R"(must be "majority" or "all")");
+  }
   GroupTiming& timing = config.timing;
-  timing.lease = table.get_milliseconds("primary_lease_milliseconds", timing.lease);
+  timing.lease = table.get_milliseconds("primary_lease_milliseconds",
+                                        GroupTiming::get_default_lease(config.commits_on_all));
+  const Duration stall_timeout = timing.get_stall_timeout();
   timing.standby_timeout =
-      table.get_milliseconds("standby_timeout_milliseconds", timing.lease * 2 / 5);
+      table.get_milliseconds("standby_timeout_milliseconds", stall_timeout * 2 / 5);
   timing.lag_tolerance =
       table.get_milliseconds("lag_tolerance_milliseconds", timing.lag_tolerance, 1);
-  if (timing.standby_timeout > timing.lease / 2) {
+  if (timing.standby_timeout > stall_timeout / 2) {
     table.reject("standby_timeout_milliseconds",
-                 "must be at most half of primary_lease_milliseconds");
+                 "must be at most half of primary_lease_milliseconds, or 500 if that is more");
   }
-  timing.disk_timeout = timing.lease * 10;
+  timing.disk_timeout = stall_timeout * 10;
 
   const toml::array* members = root["member"].as_array();
   if (members == nullptr || members->size() < 2 || members->size() > kMaxMemberCount) {

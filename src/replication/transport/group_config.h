@@ -7,7 +7,7 @@
 
 #include "etcd/etcd_client.h"
 #include "net/address.h"
-#include "replication/core/group_member.h"
+#include "replication/core/group_options.h"
 
 namespace rangefs {
 
@@ -27,6 +27,7 @@ struct GroupConfig {
   std::vector<std::string> referral_addresses;
   std::string secret;  ///< The contents of `secret_file`, without surrounding white space.
   GroupTiming timing;
+  bool commits_on_all = false;  ///< See GroupMemberOptions.
   EtcdOptions etcd;
   std::vector<MemberConfig> members;
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "wire/xdr.h"
 
@@ -48,6 +49,10 @@ void to_json(nlohmann::json& output, const GroupState& state) {
             {"is_single_copy", state.is_single_copy},
             {"min_commit_position", state.min_commit_position},
             {"log_protocol_version", state.log_protocol_version}};
+  // To version 5 and to administrators, "in_sync" lists complete copies.
+  if (state.commits_on_majority) {
+    output["voters"] = std::exchange(output["in_sync"], nlohmann::json::array());
+  }
 }
 
 void from_json(const nlohmann::json& input, GroupState& state) {
@@ -62,23 +67,29 @@ void from_json(const nlohmann::json& input, GroupState& state) {
            input.at("primary"),
            input.at("primary_process_id"),
            input.at("store_id"),
-           input.at("in_sync"),
+           input.at(input.contains("voters") ? "voters" : "in_sync"),
            input.value("is_single_copy", false),
            input.value("min_commit_position", uint64_t{0}),
-           input.value("log_protocol_version", uint32_t{1})};
+           input.value("log_protocol_version", uint32_t{1}),
+           input.contains("voters")};
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     Heartbeat, sender, recipient, process_id, sequence, send_time, echo_process_id, echo_time,
     state, disk, is_primary, is_etcd_available, lease_epoch, lease_expiry, released_epoch,
     successor, protocol_version, nfs_addresses, echo_delay, peer_round_trip, stall_fraction,
-    slow_members, loss_fraction, is_disk_verified, holds_lease, echo_sequence)
+    slow_members, loss_fraction, is_disk_verified, holds_lease, echo_sequence, is_promising,
+    is_state_confirmed, final_commit, lags)
 
 namespace {
 
-template <typename Message>
-std::string encode_json(const Message& message) {
-  nlohmann::json object = message;
+void erase_default_members(nlohmann::json& object, const nlohmann::json& defaults) {
+  for (const auto& [key, value] : defaults.items()) {
+    if (object.at(key) == value) object.erase(key);
+  }
+}
+
+std::string encode_json(nlohmann::json object) {
   object["format_version"] = kReplicationFormatVersion;
   return object.dump();
 }
@@ -109,7 +120,15 @@ std::string describe_unsupported_member(const std::string& name) {
                      kMinPeerRelease);
 }
 
-std::string encode_heartbeat(const Heartbeat& heartbeat) { return encode_json(heartbeat); }
+// A heartbeat that fits in one packet is not delayed by the loss of another.
+std::string encode_heartbeat(const Heartbeat& heartbeat) {
+  static const nlohmann::json kDefaults = Heartbeat{};
+  nlohmann::json object = heartbeat;
+  erase_default_members(object.at("disk"), kDefaults.at("disk"));
+  erase_default_members(object, kDefaults);
+  object["holds_lease"] = heartbeat.holds_lease;  // Version 5 has another default.
+  return encode_json(std::move(object));
+}
 
 std::optional<Heartbeat> decode_heartbeat(std::string_view text) {
   auto heartbeat = decode_json<Heartbeat>(text);

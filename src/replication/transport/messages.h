@@ -9,6 +9,7 @@
 #include <tl/expected.hpp>
 
 #include "replication/core/group_types.h"
+#include "replication/core/stream_messages.h"
 #include "storage/log_store.h"
 #include "version/compatibility.h"
 
@@ -42,6 +43,7 @@ enum class PeerMessageType : uint32_t {
   kRepairData,
   kRepairRefusal,    ///< The reason, as text.
   kEpochIdsRequest,  ///< Answered like kRepairRequest, with a vector of EpochId.
+  kExitNotice,       ///< ExitNotice: in place of a Heartbeat, and the connection's last message.
 };
 
 struct Hello {
@@ -54,20 +56,6 @@ struct Hello {
   /// If not 0, the connection becomes a further channel of that stream.
   uint64_t stream_id = 0;
   uint32_t channel_index = 0;
-};
-
-struct LogRequest {
-  LogCursor cursor;
-  bool can_rewind = true;
-};
-
-struct StreamBatch {
-  LogPosition commit_position = 0;
-  std::string_view bytes;  ///< Empty in a keepalive.
-  /// Unique in an epoch. See StripedStream.
-  uint64_t stream_id = 0;
-  uint32_t next_channel_index = 0;
-  bool is_incomplete = false;  ///< The next message continues `bytes`.
 };
 
 struct SnapshotMessage {

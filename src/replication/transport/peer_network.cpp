@@ -1,7 +1,5 @@
 #include "replication/transport/peer_network.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
@@ -14,6 +12,17 @@ namespace {
 constexpr ptrdiff_t kMaxHandshakeCount = 32;
 
 }  // namespace
+
+NetResult<std::shared_ptr<Channel>> open_peer_channel(const Endpoint& address,
+                                                      const TlsContext& context, const Hello& hello,
+                                                      Duration timeout) {
+  auto socket = connect_to(address, timeout);
+  if (!socket) return tl::make_unexpected(socket.error());
+  auto channel = std::make_shared<Channel>(std::move(*socket));
+  return channel->start_tls(context, timeout)
+      .and_then([&] { return channel->send_value(PeerMessageType::kHello, hello, timeout); })
+      .map([&] { return channel; });
+}
 
 PeerNetwork::PeerNetwork(const GroupConfig& config, std::string name, UniqueFd listener,
                          Handlers handlers)
@@ -53,29 +62,21 @@ NetResult<std::shared_ptr<Channel>> PeerNetwork::open_channel(Hello hello) const
   if (member == nullptr) {
     return make_net_error(EINVAL, fmt::format("the group configuration lacks {}", hello.recipient));
   }
-  const Duration timeout = config_.timing.standby_timeout;
-  auto socket = connect_to(member->address, timeout);
-  if (!socket) return tl::make_unexpected(socket.error());
-  // After a partition, a new connection is much faster than TCP's retransmission backoff.
-  const unsigned user_timeout = config_.timing.lease / std::chrono::milliseconds{1};
-  if (hello.epoch == 0) {
-    setsockopt(socket->get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &user_timeout, sizeof(user_timeout));
-  }
-  auto channel = std::make_shared<Channel>(std::move(*socket));
-  return channel->start_tls(client_context_, timeout)
-      .and_then([&] { return channel->send_value(PeerMessageType::kHello, hello, timeout); })
-      .map([&] { return channel; });
+  return open_peer_channel(member->address, client_context_, hello, config_.timing.standby_timeout);
 }
 
 void PeerNetwork::send_heartbeats(const std::stop_token& stop_token, const std::string& recipient) {
   Outbox& outbox = outboxes_.at(recipient);
   NetResult<std::shared_ptr<Channel>> channel = tl::make_unexpected(NetError{});
+  const Duration timeout = config_.timing.get_stall_timeout();
   int logged_error_number = 0;
   std::unique_lock lock(mutex_);
   while (outbox.condition.wait(lock, stop_token, [&] { return outbox.heartbeat.has_value(); })) {
     if (!channel) {
       lock.unlock();
       channel = open_channel({.recipient = recipient});
+      // After a partition, a new connection is much faster than TCP's retransmission backoff.
+      if (channel) (*channel)->set_delivery_timeout(timeout);
       lock.lock();
     }
     const Heartbeat heartbeat = *std::exchange(outbox.heartbeat, std::nullopt);
@@ -83,7 +84,7 @@ void PeerNetwork::send_heartbeats(const std::stop_token& stop_token, const std::
     if (channel) {
       logged_error_number = 0;
       const auto sent = (*channel)->send_message(PeerMessageType::kHeartbeat,
-                                                 encode_heartbeat(heartbeat), config_.timing.lease);
+                                                 encode_heartbeat(heartbeat), timeout);
       if (!sent) channel = tl::make_unexpected(sent.error());
     } else if (const NetError& error = channel.error(); error.error_number != logged_error_number) {
       logged_error_number = error.error_number;
@@ -98,8 +99,8 @@ void PeerNetwork::accept_connections(const std::stop_token& stop_token) {
   std::list<Connection> connections;
   const auto is_handshaking = [](const Connection& entry) { return !entry.is_authenticated; };
   while (!stop_token.stop_requested()) {
-    static_cast<void>(
-        wait_for_events(listener_.get(), POLLIN, BootClock::now() + config_.timing.lease));
+    static_cast<void>(wait_for_events(listener_.get(), POLLIN,
+                                      BootClock::now() + config_.timing.get_stall_timeout()));
     connections.remove_if([](const Connection& entry) { return entry.is_finished.load(); });
     auto accepted = accept_connection(listener_.get());
     if (!accepted) {
@@ -131,7 +132,7 @@ void PeerNetwork::accept_connections(const std::stop_token& stop_token) {
 
 NetResult<void> PeerNetwork::serve_connection(Connection& connection) {
   Channel& channel = *connection.channel;
-  const Duration timeout = config_.timing.lease;
+  const Duration timeout = config_.timing.get_stall_timeout();
   const auto greeting = channel.start_tls(server_context_, timeout).and_then([&] {
     return channel.receive_message(timeout);
   });
@@ -162,6 +163,12 @@ NetResult<void> PeerNetwork::serve_connection(Connection& connection) {
   while (true) {
     const auto message = channel.receive_message(3 * timeout);
     if (!message) return tl::make_unexpected(message.error());
+    if (message->type == PeerMessageType::kExitNotice) {
+      ExitNotice notice;
+      if (!XdrReader{message->payload}(notice)) return Channel::reject(*message);
+      handlers_.receive_exit_notice(hello->sender.name, notice);
+      return {};
+    }
     const std::optional<Heartbeat> heartbeat = decode_heartbeat(message->payload);
     if (!heartbeat) return Channel::reject(*message);
     handlers_.receive_heartbeat(*heartbeat);

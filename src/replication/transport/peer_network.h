@@ -13,6 +13,11 @@
 
 namespace rangefs {
 
+/// Connects, authenticates and sends `hello`. Each step takes at most `timeout`.
+NetResult<std::shared_ptr<Channel>> open_peer_channel(const Endpoint& address,
+                                                      const TlsContext& context, const Hello& hello,
+                                                      Duration timeout);
+
 /// The authenticated connections of one member. Heartbeats have their own connection in each
 /// direction, so they never queue behind the log. Thread-safe.
 class PeerNetwork {
@@ -20,6 +25,7 @@ class PeerNetwork {
   /// All run on the thread of the incoming connection.
   struct Handlers {
     std::function<void(const Heartbeat&)> receive_heartbeat;
+    std::function<void(const std::string& sender, const ExitNotice&)> receive_exit_notice;
     /// Gets the name of a member whose connection is refused because of its version.
     std::function<void(const std::string&)> record_unsupported_member;
     /// Returns when the channel fails. It is shut down by the destructor at the latest.
@@ -33,7 +39,7 @@ class PeerNetwork {
 
   /// Does not block. Replaces a heartbeat for the same recipient that is not yet sent.
   void post_heartbeat(Heartbeat heartbeat);
-  /// Connects, authenticates and sends `hello` with the names of this group and member.
+  /// Calls `open_peer_channel` with the names of this group and member in `hello`.
   NetResult<std::shared_ptr<Channel>> open_channel(Hello hello) const;
 
  private:

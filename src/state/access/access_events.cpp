@@ -20,7 +20,7 @@ std::string format_operation(Op op) {
       {Op::kRead, "read"},     {Op::kReadDir, "readdir"},   {Op::kReadLink, "readlink"},
       {Op::kRemove, "remove"}, {Op::kRename, "rename"},     {Op::kSetAttr, "setattr"},
       {Op::kWrite, "write"},   {Op::kAllocate, "allocate"}, {Op::kDeallocate, "deallocate"},
-      {Op::kSeek, "seek"}};
+      {Op::kCopy, "copy"},     {Op::kSeek, "seek"}};
   for (const auto& [named_op, name] : kNames) {
     if (named_op == op) return name;
   }
@@ -80,9 +80,7 @@ std::vector<FileChange> describe_update(const Compound& compound, const FileMeta
                                         const MetadataUpdate& update) {
   FileMetadata updated = previous;
   updated.size = update.size.value_or(previous.size);
-  updated.mode = update.mode.value_or(previous.mode);
-  updated.uid = update.uid.value_or(previous.uid);
-  updated.gid = update.gid.value_or(previous.gid);
+  apply_security_update(update, updated);
   std::vector<FileChange> changes;
   const auto add_change = [&](FileChange::Kind kind) {
     changes.push_back({.kind = kind,
@@ -92,7 +90,8 @@ std::vector<FileChange> describe_update(const Compound& compound, const FileMeta
                        .updated = updated});
   };
   if (updated.size < previous.size) add_change(FileChange::Kind::kTruncate);
-  if (get_security(updated) != get_security(previous)) add_change(FileChange::Kind::kPermissions);
+  if (get_security(updated) != get_security(previous) || updated.acls != previous.acls)
+    add_change(FileChange::Kind::kPermissions);
   return changes;
 }
 

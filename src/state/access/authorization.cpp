@@ -10,6 +10,8 @@ using enum AccessLevel;
 using nfs::Op;
 
 constexpr size_t kScannedEntryCount = 512;
+constexpr const char* kUserRefusedReason = "the client's rule does not list this user";
+constexpr const char* kPathRefusedReason = "the client's rule does not include this path";
 
 AccessLevel get_root_level(const ClientAccess& access) {
   const auto root = access.subtrees.find("");
@@ -84,7 +86,7 @@ Status require_file_access(Compound& compound, FileId file_id, AccessLevel requi
   compound.caller.permission_mask = Credentials::kAllPermissions;
   if (required_level == kNone) return Status::kOk;
   if (compound.is_user_refused && required_level > kTraverse) {
-    compound.refusal_reason = "the client's rule does not list this user";
+    compound.refusal_reason = kUserRefusedReason;
     return Status::kAccess;
   }
   const AccessLevel level = find_level(compound, file_id, name, required_level);
@@ -98,14 +100,14 @@ Status require_file_access(Compound& compound, FileId file_id, AccessLevel requi
   // A file that was deleted has no path, but its filehandle is stale, not forbidden.
   const auto metadata = compound.get_store().get_metadata(file_id);
   if (!metadata || (metadata->link_count == 0 && level == kNone)) return Status::kStale;
-  compound.refusal_reason = "the client's rule does not include this path";
+  compound.refusal_reason = kPathRefusedReason;
   return Status::kAccess;
 }
 
-/// LINK and RENAME change their source as well as the current directory.
-Status require_write_access_to_both(Compound& compound) {
+/// For an operation that changes the current file, and needs `saved_level` on the saved one.
+Status require_access_to_both(Compound& compound, AccessLevel saved_level) {
   if (compound.saved.file_id == 0) return Status::kNoFileHandle;
-  RANGEFS_RETURN_IF_ERROR(require_file_access(compound, compound.saved.file_id, kWrite));
+  RANGEFS_RETURN_IF_ERROR(require_file_access(compound, compound.saved.file_id, saved_level));
   return require_access(compound, kWrite);
 }
 
@@ -180,6 +182,15 @@ Status require_access(Compound& compound, AccessLevel level, std::string_view na
   return require_file_access(compound, compound.current.file_id, level, name);
 }
 
+Status require_read_access(Compound& compound, const std::string& path) {
+  compound.caller.permission_mask = Credentials::kAllPermissions;
+  if (!compound.is_user_refused && get_path_level(compound.connection->access, path) >= kRead) {
+    return Status::kOk;
+  }
+  compound.refusal_reason = compound.is_user_refused ? kUserRefusedReason : kPathRefusedReason;
+  return Status::kAccess;
+}
+
 AccessLevel get_required_level(Op op) {
   switch (op) {
     case Op::kGetFh:
@@ -206,8 +217,11 @@ AccessLevel get_required_level(Op op) {
     case Op::kNVerify:
     case Op::kReadDir:
     case Op::kCacheDirectory:
+    case Op::kLeaseEntries:
       return kTraverse;
     case Op::kReadLink:
+    case Op::kGetXattr:
+    case Op::kListXattrs:
     case Op::kLockT:
     case Op::kListBlockers:
     case Op::kSeek:
@@ -253,12 +267,16 @@ Status authorize_operation(Compound& compound, const nfs::LockArgs& args) {
   return is_transfer ? require_access(compound, kNone) : status;
 }
 
+Status authorize_operation(Compound& compound, const nfs::CopyArgs& /*args*/) {
+  return require_access_to_both(compound, kRead);
+}
+
 Status authorize_operation(Compound& compound, const nfs::LinkArgs& /*args*/) {
-  return require_write_access_to_both(compound);
+  return require_access_to_both(compound, kWrite);
 }
 
 Status authorize_operation(Compound& compound, const nfs::RenameArgs& /*args*/) {
-  return require_write_access_to_both(compound);
+  return require_access_to_both(compound, kWrite);
 }
 
 AccessLevel get_file_level(const StoreReader& store, const ClientAccess& access,

@@ -5,6 +5,7 @@
 // that it has.
 
 #include "state/model/compound.h"
+#include "wire/copy_types.h"
 #include "wire/range_types.h"
 #include "wire/state_types.h"
 
@@ -21,6 +22,9 @@ void set_caller_groups(Compound& compound, uint32_t gid, std::span<const uint32_
 /// Checks that the caller has `level` on the current file or, with a `name`, on that entry of the
 /// current directory. Limits the caller's file permissions to its level. No mutex may be held.
 Status require_access(Compound& compound, AccessLevel level, std::string_view name = {});
+
+/// Checks that the caller may read at `path`, which need not exist and has no final slash.
+Status require_read_access(Compound& compound, const std::string& path);
 
 /// The level that an operation needs on the current file, or on the entry that it names. An
 /// operation that is not listed there needs kWrite.
@@ -50,6 +54,7 @@ Status authorize_operation(Compound& compound, const nfs::OpenArgs& args);
 Status authorize_operation(Compound& compound, const nfs::WantDelegationArgs& args);
 Status authorize_operation(Compound& compound, const nfs::LockArgs& args);
 Status authorize_operation(Compound& compound, const nfs::RangeGetArgs& args);
+Status authorize_operation(Compound& compound, const nfs::CopyArgs& args);
 Status authorize_operation(Compound& compound, const nfs::LinkArgs& args);
 Status authorize_operation(Compound& compound, const nfs::RenameArgs& args);
 

@@ -5,6 +5,7 @@
 #include "state/delegation/upgrades.h"
 #include "state/locking/lock_queue.h"
 #include "state/model/file_waits.h"
+#include "state/recovery/bounds_updates.h"
 
 namespace rangefs {
 namespace {
@@ -79,17 +80,22 @@ void begin_metadata_recalls(Compound& compound, FileState& file) {
   }
 }
 
-Status wait_for_grace_and_recall(Compound& compound, FileState& file, FileUse use,
-                                 LockRange range) {
+Status wait_for_grace(Compound& compound, FileState& file, FileUse use, LockRange range,
+                      const GraceUse& grace_use) {
   const bool is_server_wide =
       compound.get_server().must_wait_for_server_wide_grace(use == FileUse::kRead);
-  const bool is_lock = use == FileUse::kSharedLock || use == FileUse::kExclusiveLock;
-  if ((is_server_wide || file.grace_count > (is_lock ? 0 : file.resend_grace_count)) &&
-      !is_delegated_use(file, compound.get_client(), use)) {
-    if (is_server_wide) return Status::kGrace;
-    continue_retried_wait(compound, file, use, range);
-    return park_on_file(compound, file, Status::kGrace, use, range);
+  if (!(is_server_wide || is_blocked_by_grace(file, grace_use)) ||
+      is_delegated_use(file, compound.get_client(), use)) {
+    return Status::kOk;
   }
+  if (is_server_wide) return Status::kGrace;
+  continue_retried_wait(compound, file, use, range);
+  return park_on_file(compound, file, Status::kGrace, use, range);
+}
+
+Status wait_for_grace_and_recall(Compound& compound, FileState& file, FileUse use, LockRange range,
+                                 const GraceUse& grace_use) {
+  RANGEFS_RETURN_IF_ERROR(wait_for_grace(compound, file, use, range, grace_use));
   return wait_for_recall(compound, file, use, range);
 }
 
@@ -121,6 +127,7 @@ void check_file(EventContext& context, FileState& file) {
     check_recall(context, file, *delegation);
   }
   release_unopened_holders(context, file);
+  trim_due_bounds(context.server, file);
   check_range_upgrade(context, file);
   check_lock_waiters(context, file, [&](const Client& client, const HeldLock& lock) {
     find_live_conflict(context, file, client, lock);

@@ -4,6 +4,7 @@
 // dropped instead. Every function requires the file's mutex.
 
 #include "state/model/compound.h"
+#include "state/recovery/file_grace.h"
 
 namespace rangefs {
 
@@ -15,10 +16,15 @@ Status wait_for_recall(Compound& compound, FileState& file, FileUse use, LockRan
 /// Starts the recalls that a change of the file's name will need, without waiting for them.
 void begin_metadata_recalls(Compound& compound, FileState& file);
 
-/// Like `wait_for_recall`, but first waits for the file's grace period: a delegation that has not
-/// been reclaimed cannot be recalled.
+/// Parks the compound while a client that has not finished its reclaim may hold state that
+/// conflicts with `grace_use`.
+Status wait_for_grace(Compound& compound, FileState& file, FileUse use, LockRange range,
+                      const GraceUse& grace_use);
+
+/// In this order, because a delegation that has not been reclaimed cannot be recalled.
 Status wait_for_grace_and_recall(Compound& compound, FileState& file,
-                                 FileUse use = FileUse::kMetadata, LockRange range = {});
+                                 FileUse use = FileUse::kMetadata, LockRange range = {},
+                                 const GraceUse& grace_use = {});
 
 /// Whether the client's own file delegation already allows `use`. Such a request, for example the
 /// transfer of a lock, never waits (RFC 8881 section 18.16.3).

@@ -3,11 +3,13 @@
 #include "state/delegation/delegations.h"
 #include "state/delegation/recalls.h"
 #include "state/delegation/upgrades.h"
+#include "state/delegation/witnessed_opens.h"
 #include "state/linux_compat/downgrade_records.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/locking/lock_queue.h"
 #include "state/locking/lock_states.h"
 #include "state/model/file_waits.h"
+#include "state/recovery/bounds_updates.h"
 #include "state/recovery/grace.h"
 #include "state/session/advance_records.h"
 #include "state/session/client_record.h"
@@ -58,7 +60,7 @@ bool drop_lock_states(ServerState& server, FileState& file, Holder& holder, Open
 }
 
 NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file, const FileMetadata& metadata,
-                                  uint32_t access) {
+                                  uint32_t access, bool may_use_witness) {
   Client& client = compound.get_client();
   Holder* holder = file.find_holder(client);
   const bool is_new = holder == nullptr;
@@ -77,9 +79,12 @@ NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file, const Fil
     holder->record_position =
         std::max(holder->record_position,
                  record_client_file(compound.get_server(), client, file.id, access));
+    if (is_new) holder->bounds_state = make_bounds_state(client, file.id);
   }
   holder->uid = compound.caller.uid;
-  compound.require_durable(holder->record_position);
+  if (!(is_new && may_use_witness && try_find_witness(compound, file, *holder))) {
+    compound.require_durable(holder->record_position);
+  }
   return holder;
 }
 
@@ -97,7 +102,7 @@ void release_holder_if_unused(EventContext& context, FileState& file, Holder& ho
   remove_lock_waiters(context, file, *client);
   if (!file.holders.empty()) return check_range_upgrade(context, file);
   // The library returns a delegation with its CLOSE, so its next one costs no recall.
-  if (!client->is_write_through) preserve_holdoff(context.server, file);
+  if (!client->is_rangefs_library) preserve_holdoff(context.server, file);
 }
 
 void drop_holder(EventContext& context, FileState& file, Holder& holder) {
@@ -166,6 +171,26 @@ bool has_share_conflict(Compound& compound, FileState& file, uint32_t access, ui
     }
   }
   return false;
+}
+
+bool revoke_orphan_holders(EventContext& context) {
+  ServerState& server = context.server;
+  const auto has_expired = [&](const auto& entry) {
+    const Client& client = *entry.second->client;
+    return client.is_revoked || server.get_lease_time() >= client.lease_expiry.load();
+  };
+  bool frees_orphan = false;
+  for (const FileId file_id : server.store.take_blocking_orphans()) {
+    const LockedFile file = server.files.lock_file_if_present(file_id);
+    if (!file || file->holders.empty() || !std::ranges::all_of(file->holders, has_expired))
+      continue;
+    bool has_revoked_all = true;
+    for (const auto& [client_serial, holder] : file->holders) {
+      has_revoked_all &= revoke_if_expired(context, holder->client);
+    }
+    frees_orphan |= has_revoked_all;
+  }
+  return frees_orphan;
 }
 
 void release_revoked_client(EventContext& context, const RevokedClient& revoked) {

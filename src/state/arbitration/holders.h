@@ -8,8 +8,9 @@ namespace rangefs {
 
 /// Returns the holder for the compound's client, creating it if needed, and makes the reply wait
 /// for a recovery record with the kShare* bits of `access`. The caller must add state to it.
+/// `may_use_witness` is for an open without a share reservation that the file's permissions allow.
 NfsResult<Holder*> acquire_holder(Compound& compound, FileState& file, const FileMetadata& metadata,
-                                  uint32_t access);
+                                  uint32_t access, bool may_use_witness = false);
 
 /// Destroys `holder` if it has no open and no delegation.
 void release_holder_if_unused(EventContext& context, FileState& file, Holder& holder);
@@ -35,6 +36,11 @@ void set_share_mode(FileState& file, OpenState& open, uint32_t access, uint32_t 
 /// `deny` (RFC 8881 section 9.7). Drops conflicting holders whose lease has expired.
 bool has_share_conflict(Compound& compound, FileState& file, uint32_t access, uint32_t deny,
                         std::optional<uint64_t> ignored_serial = std::nullopt);
+
+/// Call after a quota has refused a change. That conflicts with the expired clients that alone keep
+/// an orphan which counts for the quota. Revokes them, and returns whether the deferred work will
+/// free an orphan. No mutex may be held.
+bool revoke_orphan_holders(EventContext& context);
 
 /// The deferred part of a revocation. No mutex may be held.
 void release_revoked_client(EventContext& context, const RevokedClient& revoked);

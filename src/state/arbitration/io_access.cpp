@@ -4,6 +4,7 @@
 #include "state/arbitration/holders.h"
 #include "state/model/filehandles.h"
 #include "state/recovery/grace.h"
+#include "state/session/change_reports.h"
 
 namespace rangefs {
 namespace {
@@ -23,6 +24,20 @@ bool admit_resend(Compound& compound) {
   const std::scoped_lock lock{client.mutex};
   record_reclaim_progress(compound.get_server(), client);
   return true;
+}
+
+/// A mount that has not returned cannot be told of a change. The previous instance would have
+/// waited for it no longer than this.
+Status wait_for_absent_mounts(Compound& compound, FileState& file, FileUse use, LockRange range,
+                              bool may_resize) {
+  ServerState& server = compound.get_server();
+  if (server.get_lease_time() >= kChangeAcknowledgementTimeout ||
+      !may_have_unreported_cache(file, may_resize)) {
+    return Status::kOk;
+  }
+  server.timers.add_timer(kChangeAcknowledgementTimeout, compound.shared_from_this(),
+                          wake_compound);
+  return park_on_file(compound, file, Status::kGrace, use, range);
 }
 
 }  // namespace
@@ -65,14 +80,25 @@ Status wait_for_io_conflicts(Compound& compound, const IoRequest& request,
   FileUse use = is_write ? FileUse::kWrite : FileUse::kRead;
   // The holder of a range caches neither the size nor anything past it.
   if (is_write && range.first >= metadata.size) use = FileUse::kMetadata;
-  // In the grace period, an absent client may be caching any byte that nobody has locked, and may
-  // have writes to resend.
+  // In the grace period, an absent client may be caching any byte in its bounds that nobody has
+  // locked, and may have writes to resend.
+  const bool is_resend =
+      holder != nullptr && file.grace_count > 0 && is_write && admit_resend(compound);
   const bool ignores_grace =
-      holder != nullptr && (file.grace_count == 0 || (is_write && admit_resend(compound)) ||
+      holder != nullptr && (file.grace_count == 0 || is_resend ||
                             is_under_own_lock(file, *holder, range,
                                               is_write ? LockKind::kExclusive : LockKind::kShared));
-  RANGEFS_RETURN_IF_ERROR(ignores_grace ? wait_for_recall(compound, file, use, range)
-                                        : wait_for_grace_and_recall(compound, file, use, range));
+  const bool reaches_end = range.last >= metadata.size;
+  if (!ignores_grace) {
+    GraceUse::Kind kind = is_write ? GraceUse::Kind::kWrite : GraceUse::Kind::kRead;
+    // Only a change of the size has such a range.
+    if (is_write && range.last == LockRange::kLastOffset) kind = GraceUse::Kind::kOther;
+    RANGEFS_RETURN_IF_ERROR(wait_for_grace(compound, file, use, range, {kind, range, reaches_end}));
+  }
+  if (is_write && !is_resend) {
+    RANGEFS_RETURN_IF_ERROR(wait_for_absent_mounts(compound, file, use, range, reaches_end));
+  }
+  RANGEFS_RETURN_IF_ERROR(wait_for_recall(compound, file, use, range));
   // Only now, because a delegation's holder sends its share reservations when it is recalled.
   const bool ignores_reservations =
       holder != nullptr || (stateid == nfs::kBypassStateid && !is_write);
@@ -85,6 +111,24 @@ Status admit_read(Compound& compound, FileState& file, const FileMetadata& metad
   const IoRequest request{file, metadata, stateid, nfs::kShareRead, range};
   RANGEFS_ASSIGN_OR_RETURN(state, check_io_access(compound, request));
   return wait_for_io_conflicts(compound, request, state);
+}
+
+void record_write_stability(const Compound& compound, FileState& file, bool is_unstable) {
+  const uint64_t serial = is_unstable ? compound.get_client().serial : 0;
+  if (std::exchange(file.unstable_client_serial, serial) == serial || !is_unstable) return;
+  file.unstable_start_position =
+      compound.get_store().get_metadata(file.id).value_or(FileMetadata{}).change;
+}
+
+LogPosition get_read_dependency(const Compound& compound, const FileState& file,
+                                LogPosition position) {
+  if (file.unstable_client_serial == compound.get_client().serial) {
+    position = std::min(position, file.unstable_start_position);
+  }
+  const StoreReader& store = compound.get_store();
+  // The last position changes with each mutation, so reading it costs a cache miss.
+  if (position <= store.get_durable_position()) return 0;
+  return std::min(position, store.get_last_position());
 }
 
 }  // namespace rangefs

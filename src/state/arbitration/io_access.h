@@ -25,6 +25,14 @@ Status wait_for_io_conflicts(Compound& compound, const IoRequest& request, const
 Status admit_read(Compound& compound, FileState& file, const FileMetadata& metadata,
                   const nfs::Stateid& stateid, LockRange range = {});
 
+/// Precedes each change of the file's data or size.
+void record_write_stability(const Compound& compound, FileState& file, bool is_unstable);
+
+/// The position that must be durable before the caller sees data that the mutations up to
+/// `position` have produced. A client's own unstable writes do not count: it resends them.
+LogPosition get_read_dependency(const Compound& compound, const FileState& file,
+                                LogPosition position);
+
 /// The range of an I/O of `size` bytes, or of one byte if `size` is 0.
 inline LockRange get_io_range(uint64_t offset, uint64_t size) {
   return {offset, offset + std::min(std::max<uint64_t>(size, 1) - 1, UINT64_MAX - offset)};

@@ -7,28 +7,56 @@ namespace rangefs {
 
 using nfs::Status;
 
+namespace {
+
+bool has_all(uint32_t permissions, uint32_t required) { return (required & ~permissions) == 0; }
+
+/// For a caller other than root. `required` has the values of a mode's bits.
+bool is_permitted(const Credentials& caller, const FileSecurity& file, uint32_t required) {
+  const uint32_t mode = file.acl ? file.acl.get_mode() : file.mode;
+  if (caller.uid == file.uid) return has_all(mode >> 6, required);
+  // As on Linux, an ACL with an empty mask has no effect.
+  if (!file.acl || (mode & S_IRWXG) == 0) {
+    return has_all(caller.is_in_group(file.gid) ? mode >> 3 : mode, required);
+  }
+  bool has_group_entry = false;
+  for (const auto& [tag, id, permissions] : file.acl.get_entries()) {
+    const bool is_granted = has_all(permissions & mode >> 3, required);
+    if (tag == AclTag::kUser && id == caller.uid) return is_granted;
+    if ((tag == AclTag::kOwningGroup && caller.is_in_group(file.gid)) ||
+        (tag == AclTag::kGroup && caller.is_in_group(id))) {
+      if (is_granted) return true;
+      has_group_entry = true;
+    }
+  }
+  return !has_group_entry && has_all(mode, required);
+}
+
+}  // namespace
+
 AccessMask Authorizer::get_allowed_access(const Credentials& caller, const FileSecurity& file) {
   AccessMask allowed = 0;
-  if (caller.is_root()) {
-    const bool is_executable = (file.mode & kExecuteBits) != 0;
-    allowed = kMayRead | kMayWrite | kMaySearch | (is_executable ? kMayExecute : 0);
-  } else {
-    const int shift = caller.uid == file.uid ? 6 : (caller.is_in_group(file.gid) ? 3 : 0);
-    allowed = file.mode >> shift & S_IRWXO;
-    if ((allowed & kMayExecute) != 0) allowed |= kMaySearch;
+  for (const AccessMask permission : {kMayExecute, kMayWrite, kMayRead, kMaySearch}) {
+    if (check_access(caller, file, permission) == Status::kOk) allowed |= permission;
   }
-  return allowed & caller.permission_mask;
+  return allowed;
 }
 
 Status Authorizer::check_access(const Credentials& caller, const FileSecurity& file,
                                 AccessMask required) {
-  return (get_allowed_access(caller, file) & required) == required ? Status::kOk : Status::kAccess;
+  if (!has_all(caller.permission_mask, required)) return Status::kAccess;
+  const bool is_allowed =
+      caller.is_root()
+          ? (required & kMayExecute) == 0 || (file.mode & kExecuteBits) != 0
+          : is_permitted(caller, file,
+                         (required & S_IRWXO) | ((required & kMaySearch) != 0 ? kMayExecute : 0));
+  return is_allowed ? Status::kOk : Status::kAccess;
 }
 
 bool Authorizer::may_restrict_search(const FileSecurity& previous, const FileSecurity& updated) {
   if (is_searchable_by_all(updated)) return false;
   return previous.uid != updated.uid || previous.gid != updated.gid ||
-         (previous.mode & ~updated.mode & kExecuteBits) != 0;
+         previous.acl != updated.acl || (previous.mode & ~updated.mode & kExecuteBits) != 0;
 }
 
 Status Authorizer::check_search(const Credentials& caller, const FileMetadata& directory) const {

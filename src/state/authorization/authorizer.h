@@ -14,10 +14,11 @@ namespace rangefs {
 /// Decides what a caller may do with a file. Thread-safe.
 class Authorizer {
  public:
-  /// The server's only evaluation of a FileSecurity. Every other permission rule calls it.
+  /// Each permission that `check_access` grants on its own.
   [[nodiscard]] static AccessMask get_allowed_access(const Credentials& caller,
                                                      const FileSecurity& file);
-  /// Fails with kAccess unless the caller has all of `required`.
+  /// The server's only evaluation of a FileSecurity. Every other permission rule calls it. Fails
+  /// with kAccess unless the caller has all of `required`, and under an ACL from one entry.
   [[nodiscard]] static nfs::Status check_access(const Credentials& caller, const FileSecurity& file,
                                                 AccessMask required);
 

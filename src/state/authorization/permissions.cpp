@@ -21,15 +21,39 @@ Status check_access(const Credentials& caller, const FileMetadata& file, AccessM
   return Authorizer::check_access(caller, get_security(file), required);
 }
 
+Status authorize_acl_update(const Credentials& caller, const FileMetadata& file,
+                            MetadataUpdate& update) {
+  if (!update.access_acl && !update.default_acl) return Status::kOk;
+  if (file.type == FileType::kSymlink) return Status::kAttrNotSupp;
+  if (update.default_acl.value_or(Acl{}) && file.type != FileType::kDirectory)
+    return Status::kInval;
+  if (!caller.is_owner_of(file)) return Status::kPerm;
+  // An access ACL sets the mode, and so can clear S_ISGID.
+  if (update.access_acl.value_or(Acl{})) update.mode = get_updated_security(file, update).mode;
+  return Status::kOk;
+}
+
+/// A default ACL replaces the umask. The requested mode limits the new file's access ACL.
+void inherit_acls(const FileMetadata& directory, NewFile& file) {
+  const Acl& inherited = directory.acls.default_acl;
+  MetadataUpdate& metadata = file.metadata;
+  if (!inherited) {
+    *metadata.mode &= ~file.umask;
+    return;
+  }
+  if (!metadata.access_acl)
+    metadata.access_acl = inherited.apply_mode(*metadata.mode & inherited.get_mode());
+  if (!metadata.default_acl && file.type == FileType::kDirectory) metadata.default_acl = inherited;
+}
+
 }  // namespace
 
 Status check_open_permissions(const Credentials& caller, const FileMetadata& file,
                               uint32_t share_access) {
-  const AccessMask permissions = Authorizer::get_allowed_access(caller, get_security(file));
-  uint32_t allowed = 0;
-  if ((permissions & (kMayRead | kMayExecute)) != 0) allowed |= nfs::kShareRead;
-  if ((permissions & kMayWrite) != 0) allowed |= nfs::kShareWrite;
-  return (share_access & ~allowed) == 0 ? Status::kOk : Status::kAccess;
+  const AccessMask write = (share_access & nfs::kShareWrite) != 0 ? kMayWrite : 0;
+  if ((share_access & nfs::kShareRead) == 0) return check_access(caller, file, write);
+  if (check_access(caller, file, write | kMayRead) == Status::kOk) return Status::kOk;
+  return check_access(caller, file, write | kMayExecute);
 }
 
 Status check_io_permissions(const Credentials& caller, const FileMetadata& file,
@@ -64,8 +88,28 @@ Status check_move_permissions(const Credentials& caller, const FileMetadata& fil
   return check_link_permissions(caller, target_directory);
 }
 
+Status check_xattr_write_permissions(const Credentials& caller, const FileMetadata& file) {
+  const bool is_directory = file.type == FileType::kDirectory;
+  if ((!is_directory && file.type != FileType::kRegular) ||
+      (is_directory && (file.mode & S_ISVTX) != 0 && !caller.is_owner_of(file))) {
+    return Status::kPerm;
+  }
+  return check_access(caller, file, kMayWrite);
+}
+
+FileSecurity get_updated_security(FileMetadata file, const MetadataUpdate& update) {
+  apply_security_update(update, file);
+  return get_security(file);
+}
+
 Status authorize_update(const Credentials& caller, const FileMetadata& file,
                         MetadataUpdate& update) {
+  if (const Status status = authorize_acl_update(caller, file, update); status != Status::kOk)
+    return status;
+  if (update.extended_attributes) {
+    if (const Status status = check_xattr_write_permissions(caller, file); status != Status::kOk)
+      return status;
+  }
   const bool changes_ownership = update.uid || update.gid;
   if (!caller.is_root()) {
     if (update.mode && !caller.is_in_group(update.gid.value_or(file.gid))) *update.mode &= ~S_ISGID;
@@ -115,6 +159,7 @@ Status authorize_creation(const Credentials& caller, const FileMetadata& directo
   if (const Status status = authorize_update(caller, defaults, metadata); status != Status::kOk) {
     return status;
   }
+  if (file.type != FileType::kSymlink) inherit_acls(directory, file);
   if (is_directory && inherits_group) *metadata.mode |= S_ISGID;
   metadata.uid = metadata.uid.value_or(defaults.uid);
   metadata.gid = metadata.gid.value_or(defaults.gid);

@@ -22,19 +22,19 @@ nfs::Status check_unlink_permissions(const Credentials& caller, const FileMetada
 nfs::Status check_move_permissions(const Credentials& caller, const FileMetadata& file,
                                    const FileMetadata& target_directory);
 
-/// Checks the mode and ownership changes in `update`, and clears the set-ID bits that they drop.
+/// For a change of the extended attributes of `file`.
+nfs::Status check_xattr_write_permissions(const Credentials& caller, const FileMetadata& file);
+/// Checks all but the size and the times in `update`, and clears the set-ID bits that it drops.
 nfs::Status authorize_update(const Credentials& caller, const FileMetadata& file,
                              MetadataUpdate& update);
 /// Checks the times in `update`. With `has_client_time`, one of them is not the present.
 nfs::Status check_time_permissions(const Credentials& caller, const FileMetadata& file,
                                    const MetadataUpdate& update, bool has_client_time);
-/// Checks the requested ownership of a new file, and fills in its default owner, group and mode.
+/// Checks the requested ownership of a new file, and fills in its default owner, group, mode and
+/// ACLs.
 nfs::Status authorize_creation(const Credentials& caller, const FileMetadata& directory,
                                NewFile& file);
-inline FileSecurity get_updated_security(const FileMetadata& file, const MetadataUpdate& update) {
-  return {update.mode.value_or(file.mode), update.uid.value_or(file.uid),
-          update.gid.value_or(file.gid)};
-}
+FileSecurity get_updated_security(FileMetadata file, const MetadataUpdate& update);
 /// The mode that `file` must get before the caller modifies its data, if that differs.
 std::optional<uint32_t> get_mode_after_write(const Credentials& caller, const FileMetadata& file);
 

@@ -7,8 +7,10 @@
 #include "state/locking/lock_queue.h"
 #include "state/model/file_waits.h"
 #include "state/model/stateids.h"
+#include "state/recovery/bounds_updates.h"
 #include "state/session/callbacks.h"
 #include "state/session/state_limits.h"
+#include "state/session/witness_records.h"
 
 namespace rangefs {
 namespace {
@@ -80,7 +82,7 @@ bool is_reserved_for_others(const ServerState& server, const FileState& file,
 bool has_other_user(const ServerState& server, const FileState& file, const Client& client) {
   return std::ranges::any_of(file.holders, [&](const auto& entry) {
     return entry.first != client.serial &&
-           !(client.is_write_through && is_passive(server, file, *entry.second));
+           !(client.is_rangefs_library && is_passive(server, file, *entry.second));
   });
 }
 
@@ -113,7 +115,7 @@ std::optional<NoDelegationReason> find_policy_refusal(Compound& compound, const 
   if (want == nfs::kWantCancel) return NoDelegationReason::kCancelled;
   const bool is_read = want == nfs::kWantReadDelegation;
   if (!server.options.grant_delegations ||
-      !(client.is_write_through || server.options.delegates_to_all_clients)) {
+      !(client.is_rangefs_library || server.options.delegates_to_all_clients)) {
     return is_read ? NoDelegationReason::kNotSupportedForType
                    : NoDelegationReason::kWriteNotSupportedForType;
   }
@@ -142,6 +144,7 @@ std::optional<nfs::OpenDelegation> find_delegation_refusal(Compound& compound,
 
 void require_durable_grant(Compound& compound, const FileState& file,
                            const FileMetadata& metadata) {
+  require_durable_bounds(compound, *file.find_holder(compound.get_client()));
   // After a restart, no earlier user of the file may be able to reclaim beside this delegation.
   compound.require_durable(file.release_position);
   // Nor may a restart undo a change that the holder has cached: it keeps its cache when it
@@ -165,7 +168,12 @@ nfs::OpenDelegation grant_delegation(Compound& compound, FileState& file, Holder
                  .granting_call = {compound.session->id, compound.call},
                  .granted_change = metadata.change});
   ++holder.client->delegation_count;
+  bound_delegation(compound, file, holder);
   record_lock_user(compound);
+  {
+    const std::scoped_lock lock{holder.client->mutex};
+    record_witness(compound.get_server(), *holder.client);
+  }
   if (is_write) remove_lock_waiters(*compound.context, file, *holder.client);
   require_durable_grant(compound, file, metadata);
   compound.add_statistic(&ServerStatistics::delegations_granted);
@@ -190,7 +198,7 @@ nfs::OpenDelegation offer_delegation(Compound& compound, FileState& file, Holder
     refusal = NoDelegationReason::kNotSupportedForType;
   }
   // The library's second open of a file does not know of the locks of its first.
-  if (!refusal && holder.client->is_write_through && file.locks.get_lock_count() > 0) {
+  if (!refusal && holder.client->is_rangefs_library && file.locks.get_lock_count() > 0) {
     refusal = NoDelegationReason::kContention;
   }
   if (refusal) return has_preference ? encode_refusal(*refusal) : nfs::OpenDelegation{};
@@ -212,7 +220,7 @@ nfs::OpenDelegation reclaim_delegation(Compound& compound, FileState& file, Hold
                              ? has_writer(file)
                              : file.holders.size() > 1 || file.grace_count > 1;
   if (is_shared || !options.grant_delegations ||
-      !(holder.client->is_write_through || options.delegates_to_all_clients)) {
+      !(holder.client->is_rangefs_library || options.delegates_to_all_clients)) {
     begin_recall(*compound.context, file, delegation);
   }
   return encode_delegation(file, delegation);
@@ -221,7 +229,7 @@ nfs::OpenDelegation reclaim_delegation(Compound& compound, FileState& file, Hold
 bool admit_unstable_write(const Compound& compound, FileState& file, LockRange range) {
   const Client& client = compound.get_client();
   const Delegation* delegation = file.delegations.find_delegation(client);
-  if (delegation == nullptr || !client.is_write_through) return false;
+  if (delegation == nullptr || !client.is_rangefs_library) return false;
   if (delegation->kind != DelegationKind::kRanges) {
     return delegation->kind == DelegationKind::kWrite && !delegation->recall;
   }

@@ -3,6 +3,7 @@
 #include "state/delegation/delegation_edit.h"
 #include "state/delegation/lock_transfer.h"
 #include "state/model/stateids.h"
+#include "state/recovery/file_grace.h"
 #include "state/session/state_limits.h"
 
 namespace rangefs {
@@ -10,8 +11,8 @@ namespace rangefs {
 bool are_ranges_allowed(const ServerState& server, const FileState& file) {
   // In the grace period an absent client may still be granting locks.
   return server.options.grant_range_delegations &&
-         !(file.grace_count > 0 || server.is_in_server_wide_grace || file.has_restore_mark ||
-           file.stale_pages);
+         !(is_whole_file_in_grace(file) || server.is_in_server_wide_grace ||
+           file.has_restore_mark || file.stale_pages);
 }
 
 Delegation& add_range_delegation(ServerState& server, FileState& file, Holder& holder) {
@@ -49,7 +50,7 @@ const Delegation& add_kept_extents(ServerState& server, FileState& file, Holder&
   server.statistics.add(&ServerStatistics::handoffs_keeping_ranges);
   Delegation& kept = add_range_delegation(server, file, holder);
   kept.open_serial = open_serial;
-  kept.wants_file = true;
+  kept.requests_file_delegation = true;
   for (const auto& [range, is_exclusive] : extents) {
     file.delegations.add_extent(kEditKey, kept, {range.first, range.last},
                                 is_exclusive ? LockKind::kExclusive : LockKind::kShared);

@@ -6,6 +6,8 @@
 #include "state/delegation/recalls.h"
 #include "state/locking/lock_states.h"
 #include "state/model/file_waits.h"
+#include "state/recovery/bounds_updates.h"
+#include "state/recovery/file_grace.h"
 
 namespace rangefs {
 namespace {
@@ -31,7 +33,7 @@ std::optional<Duration> find_refusal(const ServerState& server, const FileState&
   const Delegation* own = file.delegations.find_delegation(client);
   if (const LeaseTime end = client.range_holdoff_end; now < end) return end - now;
   // The client's next lock waits for the end of the grace period, and it then asks again.
-  if (file.grace_count > 0) return kShortRetryTime;
+  if (is_whole_file_in_grace(file)) return kShortRetryTime;
   if (!may_receive_ranges(server, file, client) || file.delegations.get_writer() != nullptr ||
       has_other_exclusive_holder(file, client)) {
     return kLongRetryTime;
@@ -56,6 +58,9 @@ LockTable find_free_bytes(const FileState& file, const Holder& holder, const Ope
   };
   // A local grant must not overtake a waiter, and a waiter's own request must not meet a range.
   for (const LockWaiter& waiter : file.lock_waiters) free_bytes.release_lock(kOwner, waiter.range);
+  for (const ReclaimBounds& bounds : file.grace_bounds) {
+    for (const LockRange extent : bounds.extents) free_bytes.release_lock(kOwner, extent);
+  }
   for (const Delegation* other : file.delegations.list_delegations()) {
     for (const HeldLock& extent : file.delegations.list_extents(*other)) {
       // A shared grant leaves the client's exclusive extents as they are.
@@ -121,6 +126,8 @@ std::optional<Duration> delegate_free_bytes(Compound& compound, FileState& file,
     return kLongRetryTime;
   }
   if (delegation == nullptr) delegation = &add_range_delegation(server, file, holder);
+  bound_delegation(compound, file, holder,
+                   range == LockRange{} ? std::nullopt : std::optional{range});
   for (const HeldLock& extent : extents) {
     file.delegations.add_extent(kEditKey, edit_delegation(file, *delegation), extent.range, kind);
     change_locks(server, file, client, [&](LockTable& locks) {
@@ -132,10 +139,12 @@ std::optional<Duration> delegate_free_bytes(Compound& compound, FileState& file,
   return std::nullopt;
 }
 
-std::vector<nfs::Extent> report_extents(FileState& file, const Holder& holder,
+std::vector<nfs::Extent> report_extents(Compound& compound, FileState& file, const Holder& holder,
                                         const OpenState& open) {
   const Delegation* delegation = file.delegations.find_delegation(*holder.client);
   if (delegation == nullptr || delegation->kind != DelegationKind::kRanges) return {};
+  // An earlier attempt may have granted them.
+  require_durable_bounds(compound, holder);
   edit_delegation(file, *delegation).open_serial = open.version.serial;
   std::vector<nfs::Extent> extents;
   for (const HeldLock& extent : file.delegations.list_extents(*delegation)) {
@@ -167,9 +176,10 @@ nfs::RangeGetResult grant_ranges(Compound& compound, FileState& file, Holder& ho
   if (retry_time) {
     result.retry_milliseconds = std::chrono::ceil<std::chrono::milliseconds>(*retry_time).count();
   }
-  result.extents = report_extents(file, holder, open);
+  result.extents = report_extents(compound, file, holder, open);
   if (!result.extents.empty()) {
-    edit_delegation(file, *file.delegations.find_delegation(client)).wants_file = args.wants_file;
+    edit_delegation(file, *file.delegations.find_delegation(client)).requests_file_delegation =
+        args.requests_file_delegation;
   }
   return result;
 }

@@ -24,7 +24,7 @@ std::optional<Duration> delegate_free_bytes(Compound& compound, FileState& file,
                                             LockRange range = {});
 
 /// All extents of the holder's range delegation, which from now on ends with `open`.
-std::vector<nfs::Extent> report_extents(FileState& file, const Holder& holder,
+std::vector<nfs::Extent> report_extents(Compound& compound, FileState& file, const Holder& holder,
                                         const OpenState& open);
 
 /// Delegates to `holder` every byte that no other client uses, unless policy refuses. The locks

@@ -2,10 +2,13 @@
 
 #include "state/delegation/delegation_edit.h"
 #include "state/delegation/handoffs.h"
+#include "state/delegation/witnessed_opens.h"
 #include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
+#include "state/recovery/bounds_updates.h"
 #include "state/session/callbacks.h"
+#include "state/session/client_record.h"
 #include "state/session/state_limits.h"
 
 namespace rangefs {
@@ -57,6 +60,7 @@ bool may_keep_ranges(const ServerState& server, const FileState& file,
                      const Delegation& delegation) {
   return delegation.kind == DelegationKind::kRanges ||
          (hands_over_in_reply(delegation) && are_ranges_allowed(server, file) &&
+          file.grace_count == 0 &&
           server.get_lease_time() >= delegation.client->range_holdoff_end.load());
 }
 
@@ -102,6 +106,7 @@ void send_recall(ServerState& server, FileState& file, const Delegation& delegat
   if (callback->op != nfs::CallbackOp::kRecallRange) {
     callback->granting_call = delegation.granting_call;
   }
+  callback->pending_entry = take_unsent_entry(file, delegation);
   recall.callback = callback;
   send_callback(server, *delegation.client, std::move(callback));
 }
@@ -191,9 +196,9 @@ void add_recalled_range(EventContext& context, FileState& file, const Delegation
 
 void recall_all_ranges(EventContext& context, const std::shared_ptr<Client>& client) {
   std::unique_lock lock{client->mutex};
-  const auto files = client->files;
+  const std::vector<FileId> file_ids = list_file_ids(client->files);
   lock.unlock();
-  for (const auto& [file_id, access] : files) {
+  for (const FileId file_id : file_ids) {
     const LockedFile file = context.server.files.lock_file(file_id);
     const Delegation* delegation = file->delegations.find_delegation(*client);
     if (delegation != nullptr && delegation->kind == DelegationKind::kRanges) {
@@ -383,7 +388,9 @@ void end_delegation(EventContext& context, FileState& file, const Delegation& de
     release_stateid(client);
     context.server.statistics.add(&ServerStatistics::delegations, -1);
   }
+  Holder& holder = *delegation.holder;
   file.delegations.remove_delegation(kEditKey, client);
+  schedule_bounds_trim(context.server, file, holder);
   wake_unblocked_compounds(context, file);
 }
 

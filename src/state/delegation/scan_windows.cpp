@@ -69,7 +69,7 @@ NfsResult<nfs::WindowGetResult> grant_window(Compound& compound, FileState& file
     return (entry.second.access & nfs::kShareWrite) != 0;
   });
   return nfs::WindowGetResult{std::cmp_greater(file.writing_open_count, own_writer_count),
-                              report_extents(file, holder, open)};
+                              report_extents(compound, file, holder, open)};
 }
 
 }  // namespace rangefs

@@ -76,7 +76,7 @@ void check_range_upgrade(EventContext& context, FileState& file) {
   if (file.delegations.get_count() != 1) return;
   ServerState& server = context.server;
   const Delegation& delegation = *file.delegations.list_delegations().front();
-  if (!delegation.wants_file || delegation.recall || !delegation.offer.expired() ||
+  if (!delegation.requests_file_delegation || delegation.recall || !delegation.offer.expired() ||
       has_other_user(server, file, *delegation.client)) {
     return;
   }

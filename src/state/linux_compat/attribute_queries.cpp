@@ -18,7 +18,7 @@ void visit_cached_files(Compound& compound, std::span<FileMetadata> files, auto 
     const LockedFile file = compound.get_server().files.lock_file_if_present(metadata.file_id);
     const Delegation* writer = file ? file->delegations.get_writer() : nullptr;
     if (writer != nullptr && writer->client != &compound.get_client() &&
-        !writer->client->is_write_through) {
+        !writer->client->is_rangefs_library) {
       visit(*file, metadata);
     }
   }

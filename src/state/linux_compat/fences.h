@@ -13,8 +13,14 @@
 
 namespace rangefs {
 
+/// Linux uses this verifier to discard its state without a reboot.
+inline constexpr nfs::Verifier kPurgeVerifier{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
+
 /// Identifies one boot of a Linux client in every group, whatever its certificate or address.
 uint64_t make_fence_id(std::string_view owner, const nfs::Verifier& verifier);
+inline uint64_t get_fence_id(const Client& client) {
+  return make_fence_id(client.name.owner, client.verifier);
+}
 
 /// Reads the imported fences. Call it before any other function.
 void load_fences(ServerState& server);

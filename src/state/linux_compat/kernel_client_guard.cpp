@@ -2,14 +2,41 @@
 
 #include "state/linux_compat/arrival_order.h"
 #include "state/linux_compat/downgrade_records.h"
+#include "state/linux_compat/fences.h"
+#include "state/linux_compat/host_drains.h"
 #include "state/linux_compat/lock_users.h"
 #include "state/linux_compat/lost_requests.h"
+#include "state/linux_compat/peer_drains.h"
 #include "state/linux_compat/pending_changes.h"
+#include "state/linux_compat/queue_drain.h"
 #include "state/linux_compat/request_keys.h"
 #include "state/linux_compat/resend_window.h"
 
 namespace rangefs {
 namespace {
+
+/// For each client. Past this, one of the postponed unlocks makes a new request.
+constexpr size_t kMaxUnlockDrainCount = 4096;
+
+/// Whether the peer groups have drained `client` since the first call for the unlock with `key`.
+/// Requires the client's mutex.
+bool is_drained_in_peer_groups(ServerState& server, Client& client, uint64_t key) {
+  KernelClientRecords& records = server.kernel_clients;
+  if (!records.has_peer_groups) return true;
+  auto& request_ids = client.kernel.unlock_drain_ids;
+  if (!request_ids.contains(key)) {
+    if (request_ids.size() >= kMaxUnlockDrainCount) request_ids.erase(request_ids.begin());
+    request_ids[key] = request_peer_drain(records, get_fence_id(client));
+  }
+  return is_peer_drain_confirmed(records, get_fence_id(client), request_ids.at(key));
+}
+
+bool is_downgrade(const FileState& file, const HeldLock& lock) {
+  return lock.kind == LockKind::kShared &&
+         std::ranges::any_of(file.locks.list_overlapping_locks(lock.range), [&](const auto& held) {
+           return held.owner == lock.owner && held.kind == LockKind::kExclusive;
+         });
+}
 
 bool has_overlapping_lock(const FileState& file, const Holder& holder, LockRange range) {
   return std::ranges::any_of(file.locks.list_overlapping_locks(range), [&](const HeldLock& lock) {
@@ -24,6 +51,7 @@ void KernelClientGuard::record_request(const nfs::SequenceArgs& sequence) {
   const uint32_t last_slot_id = compound_.session->fore_channel.max_requests - 1;
   compound_.is_slot_table_full = last_slot_id > 0 && sequence.highest_slot_id >= last_slot_id;
   record_arrival(compound_.get_client().kernel.arrival_order, compound_.xid, sequence);
+  record_drain_request(compound_, sequence);
   advance_resend_window(compound_.get_server(), compound_.get_client(), sequence);
 }
 
@@ -55,9 +83,17 @@ Status KernelClientGuard::check_operation(const nfs::OpenArgs& args) {
   if (const auto key = make_truncation_key(compound_.current.file_id, args)) {
     return begin_change(*key, false);
   }
-  return args.create
-             ? begin_change(make_slot_key(compound_.session->id, compound_.call.slot_id), false)
-             : Status::kOk;
+  if (!args.create || compound_.progress.pending_change) return Status::kOk;
+  ServerState& server = compound_.get_server();
+  const bool is_overdue = is_drain_overdue(server, compound_.get_client());
+  const uint64_t name_key = hash_bytes(args.claim.name, compound_.current.file_id);
+  if (is_overdue && !admit_overdue_create(server, compound_.get_client(), name_key)) {
+    return Status::kDelay;
+  }
+  RANGEFS_RETURN_IF_ERROR(
+      begin_change(make_slot_key(compound_.session->id, compound_.call.slot_id), false));
+  if (auto& attempt = compound_.progress.pending_change) attempt->has_live_program = is_overdue;
+  return Status::kOk;
 }
 
 Status KernelClientGuard::begin_change(uint64_t key, bool survives_its_program,
@@ -65,6 +101,7 @@ Status KernelClientGuard::begin_change(uint64_t key, bool survives_its_program,
   if (compound_.progress.pending_change) return Status::kOk;
   Client& client = compound_.get_client();
   const std::scoped_lock lock{client.mutex};
+  record_change_slot(compound_);
   RANGEFS_ASSIGN_OR_RETURN(entry_key,
                            begin_attempt(compound_.get_server(), client, key, written_bytes));
   compound_.progress.pending_change = {entry_key, survives_its_program};
@@ -95,6 +132,11 @@ Status KernelClientGuard::finish_operation(Status status) {
 Status KernelClientGuard::check_change() {
   if (!is_kernel_client()) return Status::kOk;
   if (is_fenced_for_changes(compound_.get_server(), compound_.get_client())) return Status::kIo;
+  const auto& attempt = compound_.progress.pending_change;
+  if (is_drain_overdue(compound_.get_server(), compound_.get_client()) &&
+      !(attempt && attempt->has_live_program)) {
+    return Status::kIo;
+  }
   // Linux abandons this request if its program is killed, so only the slot has to identify it.
   return begin_change(make_slot_key(compound_.session->id, compound_.call.slot_id), false);
 }
@@ -124,30 +166,53 @@ void KernelClientGuard::record_write(FileState& file, LockRange range) {
 }
 
 Status KernelClientGuard::check_lock(const FileState& file, std::string_view owner,
-                                     LockRange range) {
+                                     const HeldLock& lock) {
   if (!is_kernel_client()) return Status::kOk;
-  Client& client = compound_.get_client();
-  const std::scoped_lock lock{client.mutex};
-  return admit_lock(compound_, make_request_key(file.id, owner, range)) ? Status::kOk
-                                                                        : Status::kGrace;
+  const uint64_t key = make_request_key(file.id, owner, lock.range);
+  if (const std::scoped_lock client_lock{compound_.get_client().mutex};
+      !admit_lock(compound_, key)) {
+    return Status::kGrace;
+  }
+  return is_downgrade(file, lock) ? wait_for_earlier_changes(key) : Status::kOk;
 }
 
 Status KernelClientGuard::check_unlock(const nfs::Stateid& stateid, LockRange range) {
   if (!is_kernel_client()) return Status::kOk;
+  return wait_for_earlier_changes(
+      make_request_key(compound_.current.file_id, view_bytes(stateid.other), range));
+}
+
+Status KernelClientGuard::wait_for_earlier_changes(uint64_t key) {
   ServerState& server = compound_.get_server();
   Client& client = compound_.get_client();
-  const uint64_t key =
-      make_request_key(compound_.current.file_id, view_bytes(stateid.other), range);
   {
     const std::scoped_lock lock{client.mutex};
-    // An unlock has a start time from the attempt that found no request missing.
-    if (!client.kernel.unlock_start_times.contains(key) && !compound_.progress.was_parked &&
+    // An unlock has either entry from the attempt that found no request missing.
+    if (!client.kernel.unlock_start_times.contains(key) &&
+        !client.kernel.unlock_drain_ids.contains(key) && !compound_.progress.was_parked &&
         !have_earlier_requests_arrived(compound_, key)) {
       return Status::kDelay;
     }
-    if (admit_unlock(server, client, key)) return Status::kOk;
+    if (is_drained_in_peer_groups(server, client, key) && admit_unlock(server, client, key)) {
+      client.kernel.unlock_drain_ids.erase(key);
+      return Status::kOk;
+    }
   }
+  return park_until_next_tick();
+}
+
+Status KernelClientGuard::wait_for_registration() {
+  KernelClientRecords& records = compound_.get_server().kernel_clients;
+  if (!records.has_unregistered_hosts || !is_kernel_client() ||
+      is_host_registered(records, get_fence_id(compound_.get_client()))) {
+    return Status::kOk;
+  }
+  return park_until_next_tick();
+}
+
+Status KernelClientGuard::park_until_next_tick() {
   if (!try_park(compound_)) return Status::kDelay;
+  ServerState& server = compound_.get_server();
   server.timers.add_timer(server.get_lease_time() + kTickInterval,
                           [parked = compound_.shared_from_this()](EventContext& context) {
                             wake_compound(context, parked);
@@ -195,12 +260,16 @@ bool KernelClientGuard::complete_reclaim() {
   return has_resend_grace;
 }
 
-bool are_resends_settled(ServerState& server, Client& client) {
-  const std::scoped_lock lock{client.mutex};
-  // The margin admits the changes that had no slot on the previous session.
-  const LeaseTime start_time = client.kernel.resend_window.start_time + kRetryMargin;
-  return client.is_revoked ||
-         (server.get_lease_time() >= start_time && settle_changes(server, client, start_time));
+ResendDrains request_resend_drains(ServerState& server, const Client& client) {
+  return {.serial = request_drain(server, get_fence_id(client)),
+          .peer_request_id = request_peer_drain(server.kernel_clients, get_fence_id(client))};
+}
+
+bool are_resends_settled(ServerState& server, const Client& client, ResendDrains drains,
+                         Duration timeout) {
+  return settle_drain(server, get_fence_id(client), drains.serial, timeout) &&
+         is_peer_drain_confirmed(server.kernel_clients, get_fence_id(client),
+                                 drains.peer_request_id);
 }
 
 }  // namespace rangefs

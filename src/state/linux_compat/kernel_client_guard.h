@@ -2,6 +2,7 @@
 
 #include "state/model/compound.h"
 #include "state/model/file_state.h"
+#include "wire/copy_types.h"
 
 namespace rangefs {
 
@@ -10,11 +11,13 @@ namespace rangefs {
 ///
 /// | How the lock ends             | Rule                                     | See               |
 /// |-------------------------------|------------------------------------------|-------------------|
-/// | LOCKU                         | It waits for the earlier changes.        | pending_changes.h |
+/// | LOCKU, or a downgrade         | It waits for the earlier changes.        | pending_changes.h |
 /// | The same, for a queued change | It waits until that has arrived.         | arrival_order.h   |
-/// | A restart, and no reclaim     | New locks wait for the resent changes.   | lost_requests.h   |
+/// | The same, for another group   | It waits for a drain of the host there.  | peer_drains.h     |
+/// | A restart, and no reclaim     | New locks wait for a drain of the host.  | host_drains.h     |
+/// | The same, for a resent change | It is pending from its failed attempt.   | lost_requests.h   |
 /// | The same, for a delayed retry | The pending changes are stored.          | stored_changes.h  |
-/// | The same, for an unseen write | It fails if another client came first.   | resend_window.h   |
+/// | The same, before that drain   | A write fails after another client's.    | resend_window.h   |
 /// | Revocation, a refused reclaim | All changes fail, in all replica groups. | fences.h          |
 ///
 /// A view of one compound, so constructing it costs nothing. Only `record_write` has an effect for
@@ -31,9 +34,13 @@ class KernelClientGuard {
 
   /// Call before each attempt of an operation.
   Status check_operation(const auto& /*args*/) { return Status::kOk; }
+  Status check_operation(const nfs::PutFhArgs& /*args*/) { return wait_for_registration(); }
+  Status check_operation(const nfs::PutRootFhArgs& /*args*/) { return wait_for_registration(); }
   Status check_operation(const nfs::WriteArgs& args);
   Status check_operation(const nfs::RenameArgs& args);
   Status check_operation(const nfs::OpenArgs& args);
+  /// A COPY can be parked at its source, before it reaches its mutation.
+  Status check_operation(const nfs::CopyArgs& /*args*/) { return check_change(); }
   /// Call with the `status` that ends the operation. Returns the status for the reply.
   Status finish_operation(Status status);
 
@@ -45,8 +52,9 @@ class KernelClientGuard {
   /// Call for any client's change of the data in `range`, a truncation included.
   void record_write(FileState& file, LockRange range);
 
-  /// Call before a LOCK that is neither a reclaim nor under a delegation.
-  Status check_lock(const FileState& file, std::string_view owner, LockRange range);
+  /// Call before a LOCK that is neither a reclaim nor under a delegation. A downgrade waits as
+  /// a LOCKU does.
+  Status check_lock(const FileState& file, std::string_view owner, const HeldLock& lock);
   /// Call before a LOCKU. Returns kSuspended or kDelay while the lock must stay.
   Status check_unlock(const nfs::Stateid& stateid, LockRange range);
   /// Call before the granted `lock` of `owner` enters the file's table.
@@ -68,13 +76,29 @@ class KernelClientGuard {
   /// Makes the current operation a pending change, unless it is one already.
   Status begin_change(uint64_t key, bool survives_its_program,
                       std::optional<WrittenBytes> written_bytes = {});
+  /// For the release of a lock with `key`.
+  Status wait_for_earlier_changes(uint64_t key);
+  Status wait_for_registration();
+  /// Returns kSuspended, or kDelay if the compound may not wait.
+  Status park_until_next_tick();
   /// That of the current operation. Another implementation's begins now.
   [[nodiscard]] PendingChange get_current_change() const;
 
   Compound& compound_;
 };
 
-/// Whether the changes that `client` resent after its RECLAIM_COMPLETE have ended.
-[[nodiscard]] bool are_resends_settled(ServerState& server, Client& client);
+/// The drains of one host, in this replica group and in the others.
+struct ResendDrains {
+  uint64_t serial = 0;
+  uint64_t peer_request_id = 0;
+};
+
+/// Call after the client's RECLAIM_COMPLETE.
+ResendDrains request_resend_drains(ServerState& server, const Client& client);
+
+/// Whether each change that `client` had begun by then has ended or will fail. The latter applies
+/// to all of them once it has been silent for `timeout`.
+[[nodiscard]] bool are_resends_settled(ServerState& server, const Client& client,
+                                       ResendDrains drains, Duration timeout);
 
 }  // namespace rangefs

@@ -10,9 +10,6 @@ using Identity = KernelClientRecords::Identity;
 using LockUser = KernelClientRecords::LockUser;
 using LockUserIterator = std::map<Identity, LockUser>::iterator;
 
-/// Linux uses this verifier to discard its state without a reboot.
-constexpr nfs::Verifier kPurgeVerifier{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff};
-
 // The functions in this namespace require the records' mutex, unless they are timers.
 
 Identity get_identity(const Client& client) { return {client.name.owner, client.verifier}; }
@@ -223,7 +220,7 @@ bool prepare_absent_revocation(ServerState& server, const std::string& owner,
 
 bool is_fenced_for_changes(ServerState& server, const Client& client) {
   if (!server.kernel_clients.has_fences) return false;
-  const uint64_t fence_id = make_fence_id(client.name.owner, client.verifier);
+  const uint64_t fence_id = get_fence_id(client);
   const std::scoped_lock lock{server.kernel_clients.mutex};
   return has_fence(server.kernel_clients, fence_id);
 }

@@ -7,8 +7,8 @@
 // retry. None of the client's locks passes on while an earlier change is pending. A retry that is
 // overdue stops being pending, and fails if it arrives after all.
 //
-// Another replica group releases its locks without knowing that. In a cluster, a pending write is
-// therefore also *superseded* by any later change of its bytes, and then fails.
+// A replica group of release 0.4.0 asks for no drain before its locks pass on. In a cluster, a
+// pending write is therefore also *superseded* by any later change of its bytes, and then fails.
 //
 // All of this survives a restart; see stored_changes.h.
 //

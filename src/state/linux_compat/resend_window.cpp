@@ -6,8 +6,6 @@
 namespace rangefs {
 namespace {
 
-using Phase = ResendWindow::Phase;
-
 /// Several times the slots of a session.
 constexpr uint32_t kMaxRequestCount = 4096;
 /// Linux passes a free slot to its oldest waiting request, so its queue is empty if a request uses
@@ -20,33 +18,15 @@ constexpr Duration kMinDuration = std::chrono::seconds{2};
 constexpr size_t kMaxPostponedLockCount = 4096;
 /// Past this, a superseded range extends to the whole file.
 constexpr size_t kMaxRangeCount = 4096;
-// The owners in `Holder::superseded_ranges`: all writes of other clients, and those of them that
-// were under an exclusive lock on their bytes.
-constexpr OwnerId kAllWrites{0};
-constexpr OwnerId kLockedWrites{1};
-
-Phase get_phase(const Holder& holder) { return holder.client->kernel.resend_window.phase; }
+/// The only owner in `Holder::superseded_ranges`.
+constexpr OwnerId kOtherClients{0};
 
 /// Returns null, and frees the table, once the holder's window has closed.
 LockTable* find_superseded_ranges(Holder& holder) {
-  if (holder.superseded_ranges && get_phase(holder) == Phase::kClosed) {
+  if (holder.superseded_ranges && !holder.client->kernel.resend_window.is_open) {
     holder.superseded_ranges.reset();
   }
   return holder.superseded_ranges.get();
-}
-
-void add_write(LockTable& superseded, const FileState& file, const Holder* writer,
-               LockRange range) {
-  const auto add_range = [&](OwnerId owner, LockRange added) {
-    if (superseded.get_lock_count() >= kMaxRangeCount) added = {};
-    static_cast<void>(superseded.acquire_lock({owner, added, LockKind::kShared}));
-  };
-  for (const HeldLock& lock : file.locks.list_overlapping_locks(range)) {
-    if (lock.kind == LockKind::kExclusive && file.lock_owners.at(lock.owner).holder == writer) {
-      add_range(kLockedWrites, range.clip_to(lock.range));
-    }
-  }
-  add_range(kAllWrites, range);
 }
 
 /// Call once the client's queue has been empty. Returns whether the changes in it have ended.
@@ -62,27 +42,27 @@ bool settle_queued_changes(ServerState& server, Client& client) {
 void open_resend_window(Holder& holder, OpenState& open) {
   if ((open.access & nfs::kShareWrite) == 0) return;
   open.may_resend_writes = true;
-  holder.client->kernel.resend_window.phase = Phase::kBeforeFirstLock;
+  holder.client->kernel.resend_window.is_open = true;
   if (!holder.superseded_ranges) holder.superseded_ranges = std::make_unique<LockTable>();
 }
 
 void advance_resend_window(ServerState& server, Client& client, const nfs::SequenceArgs& sequence) {
   ResendWindow& window = client.kernel.resend_window;
-  if (window.phase == Phase::kClosed || window.start_time == kNever) return;
+  if (!window.is_open || window.start_time == kNever) return;
   ++window.request_count;
   if (sequence.highest_slot_id == 0) ++window.idle_request_count;
   const bool is_drained =
       window.request_count > kMaxRequestCount || window.idle_request_count >= kMinIdleRequestCount;
   if (is_drained && server.get_lease_time() >= window.start_time + kMinDuration &&
       settle_queued_changes(server, client)) {
-    window.phase = Phase::kClosed;
+    window.is_open = false;
   }
 }
 
 bool admit_lock(const Compound& compound, uint64_t key) {
   Client& client = compound.get_client();
   ResendWindow& window = client.kernel.resend_window;
-  if (window.phase != Phase::kBeforeFirstLock) return true;
+  if (!window.is_open || window.has_admitted_lock) return true;
   // Until the retry of a LOCK, the requests that slept during the recovery enter the queue.
   if (window.drain_time == kNever && !window.postponed_lock_keys.contains(key)) {
     if (window.postponed_lock_keys.size() >= kMaxPostponedLockCount) {
@@ -93,7 +73,7 @@ bool admit_lock(const Compound& compound, uint64_t key) {
   }
   if (window.drain_time == kNever && !have_earlier_requests_arrived(compound, key)) return false;
   if (!settle_queued_changes(compound.get_server(), client)) return false;
-  window.phase = Phase::kAfterFirstLock;
+  window.has_admitted_lock = true;
   return true;
 }
 
@@ -101,18 +81,16 @@ bool is_superseded_write(const FileState& file, Holder& holder, const OpenState*
                          LockRange range) {
   const LockTable* superseded = find_superseded_ranges(holder);
   if (superseded == nullptr || (open != nullptr && !open->may_resend_writes)) return false;
-  const std::vector<HeldLock> locks = file.locks.list_overlapping_locks(range);
-  if (get_phase(holder) == Phase::kBeforeFirstLock) {
-    return !locks.empty() || superseded->find_first_lock(kAllWrites, range);
-  }
-  return std::ranges::count(locks, LockKind::kExclusive, &HeldLock::kind) > 0 ||
-         superseded->find_first_lock(kLockedWrites, range);
+  return !file.locks.list_overlapping_locks(range).empty() ||
+         superseded->find_first_lock(kOtherClients, range);
 }
 
 void supersede_range(FileState& file, const Holder* writer, LockRange range) {
   for (const auto& [client_serial, other] : file.holders) {
     LockTable* superseded = other.get() == writer ? nullptr : find_superseded_ranges(*other);
-    if (superseded != nullptr) add_write(*superseded, file, writer, range);
+    if (superseded == nullptr) continue;
+    const LockRange added = superseded->get_lock_count() < kMaxRangeCount ? range : LockRange{};
+    static_cast<void>(superseded->acquire_lock({kOtherClients, added, LockKind::kShared}));
   }
 }
 

@@ -6,7 +6,9 @@
 //
 // From its reclaim of a writable open until it has emptied its queue, a lock user is therefore in
 // its *resend window*. In it, an unlocked write through that open fails if another client has a
-// lock on the bytes, or has changed them since the reclaim.
+// lock on the bytes, or has changed them since the reclaim. A drain (queue_drain.h) closes the
+// window within a few round trips. For a client that sends no SEQUENCE after a probe, the window
+// closes on idle requests instead.
 //
 // A function that takes a FileState requires its mutex, and one that takes a Client requires that
 // client's.
@@ -23,8 +25,7 @@ void open_resend_window(Holder& holder, OpenState& open);
 void advance_resend_window(ServerState& server, Client& client, const nfs::SequenceArgs& sequence);
 
 /// Returns whether the new LOCK with `key` may proceed. Its holder's writes to any file look like
-/// resent ones, so it waits until those have arrived and ended. From then on, the window protects
-/// only bytes that other clients guard with an exclusive lock on those same bytes.
+/// resent ones, so it waits until those have arrived and ended.
 [[nodiscard]] bool admit_lock(const Compound& compound, uint64_t key);
 
 /// Whether a write of `range` may be a resent one that would undo another client's work, unless

@@ -229,7 +229,7 @@ std::vector<ByteSpan> skip_stale_extents(const FileState& file, const LockState*
 }  // namespace
 
 void start_stale_page_guard(Compound& compound, FileState& file, const Holder& holder) {
-  if (holder.client->is_write_through) return;
+  if (holder.client->is_rangefs_library) return;
   ServerState& server = compound.get_server();
   for (const auto& [name, owner_id] : holder.lock_owner_ids) {
     if (!file.locks.has_locks(owner_id)) continue;
@@ -293,7 +293,7 @@ NfsResult<std::vector<ByteSpan>> guard_write(Compound& compound, FileState& file
 Status guard_truncation(Compound& compound, FileState& file, uint64_t old_size, uint64_t new_size) {
   if (is_former_holder(compound, file)) {
     // Linux flushes before it truncates. An extent can lie past `old_size`.
-    forget_extents(compound, file, {new_size, UINT64_MAX});
+    erase_extents(compound, file, {new_size, UINT64_MAX});
     return Status::kOk;
   }
   if (!file.stale_pages || new_size >= old_size) return Status::kOk;
@@ -304,11 +304,11 @@ Status guard_truncation(Compound& compound, FileState& file, uint64_t old_size, 
 Status guard_deallocation(Compound& compound, FileState& file, ByteSpan span) {
   if (!file.stale_pages) return Status::kOk;
   if (!is_former_holder(compound, file)) return guard_partial_pages(compound, file, span);
-  forget_extents(compound, file, span);  // Linux flushes before it deallocates.
+  erase_extents(compound, file, span);  // Linux flushes before it deallocates.
   return Status::kOk;
 }
 
-void forget_extents(Compound& compound, FileState& file, ByteSpan span) {
+void erase_extents(Compound& compound, FileState& file, ByteSpan span) {
   if (span.offset == span.end || !is_former_holder(compound, file)) return;
   StalePageGuard& guard = *file.stale_pages;
   for (auto entry = find_extent(guard, span.offset);

@@ -46,7 +46,7 @@ Status guard_truncation(Compound& compound, FileState& file, uint64_t old_size, 
 Status guard_deallocation(Compound& compound, FileState& file, ByteSpan span);
 
 /// Call when the compound's client has read or written `span`. It has no stale copy of it then.
-void forget_extents(Compound& compound, FileState& file, ByteSpan span);
+void erase_extents(Compound& compound, FileState& file, ByteSpan span);
 
 /// Whether the client with this recovery record may hold state on the file.
 using RecordedFilePredicate = std::function<bool(uint64_t client_record_id, FileId file_id)>;

@@ -1,15 +1,17 @@
 #include "state/linux_compat/stored_changes.h"
 
 #include "state/linux_compat/lock_users.h"
+#include "state/session/client_record.h"
 
 namespace rangefs {
 
-void store_change(ServerState& server, const Client& client, uint64_t key, PendingChange& change) {
-  if (client.record_id == 0 || client.is_revoked) return;
+void store_change(ServerState& server, Client& client, uint64_t key, PendingChange& change) {
+  if (client.is_revoked) return;
   if (!change.is_stored && ((change.awaited_retry_count == 0 && !change.is_superseded) ||
                             !may_rely_on_locks(server, client))) {
     return;
   }
+  create_client_record(server, client);  // A RENAME needs no open file.
   const WrittenBytes bytes = change.written_bytes.value_or(WrittenBytes{});
   const PendingChangeRow row{.retry_count = change.awaited_retry_count + change.executing_count,
                              .refused_retry_count = change.refused_retry_count,

@@ -12,7 +12,7 @@ namespace rangefs {
 
 /// Brings the row of the client's `change` up to date. Every later reply waits until that is
 /// durable. A change that ends with its first attempt gets no row unless it is superseded.
-void store_change(ServerState& server, const Client& client, uint64_t key, PendingChange& change);
+void store_change(ServerState& server, Client& client, uint64_t key, PendingChange& change);
 
 /// Returns the rows from before the restart, by the keys of their changes. Erases them instead if
 /// the client's host has rebooted since.

@@ -28,6 +28,13 @@ struct ChangedFiles {
   LeaseTime acknowledgement_deadline{};
   uint64_t sequence = 0;  ///< The highest of the client's LIST_CHANGED_FILES.
   std::list<Waiter> waiters;
+
+  // See state/session/change_leases.h. A recall and a notice each take a serial too.
+  bool has_lease = true;
+  LeaseTime lease_holdoff_end{};
+  uint64_t recall_id = 0;
+  uint64_t recall_serial = 0;
+  uint64_t notice_serial = 0;
 };
 
 }  // namespace rangefs

@@ -14,8 +14,10 @@
 #include "state/model/connection.h"
 #include "state/model/inspection.h"
 #include "state/model/kernel_client_state.h"
+#include "state/model/reclaim_bounds.h"
 #include "state/model/result.h"
 #include "state/model/timer_queue.h"
+#include "state/model/witness_state.h"
 #include "wire/extensions.h"
 #include "wire/state_types.h"
 
@@ -41,6 +43,9 @@ struct Callback {
   std::vector<FileId> batched_file_ids;
   std::optional<GrantingCall> granting_call;
   std::shared_ptr<AttributeQuery> query;
+  uint64_t recall_id = 0;  ///< For the recall of a change lease.
+  /// Sent in a CB_WITNESS before `op`, or alone if that is `op`.
+  std::shared_ptr<PendingEntry> pending_entry;
   /// `reader` is at the result, or null if the callback failed. No mutex is held. May be null.
   void (*handle_reply)(EventContext& context, const Client& client, const Callback& callback,
                        XdrReader* reader) = nullptr;
@@ -118,8 +123,13 @@ struct Principal {
   auto operator<=>(const Principal&) const = default;
 };
 
-/// The kShare* bits that a client was granted on each file, through any open or delegation.
-using FileAccessMap = absl::btree_map<FileId, uint32_t>;
+/// What a client may reclaim in one file.
+struct FileRecord {
+  uint32_t access = 0;  ///< The kShare* bits that it was granted, through any open or delegation.
+  ReclaimBounds bounds;
+};
+
+using FileRecordMap = absl::btree_map<FileId, FileRecord>;
 
 /// See state/recovery/wildcard_records.h.
 // NOLINTNEXTLINE(bugprone-exception-escape): moving a small_vector allocates nothing.
@@ -128,16 +138,21 @@ struct WildcardRecord {
   Credentials user;  ///< The record authorizes the reclaim of what this user could open.
 };
 
-/// Files that a client may have held state on before the restart. Each stays in its grace period
-/// until this is resolved.
+/// Files that a client may have held state on before the restart. The bounds in each are constant,
+/// and stay in their grace period until this is resolved.
 struct Recovery {
   uint64_t record_id = 0;
   ClientName name;
-  FileAccessMap files;
+  FileRecordMap files;
   std::vector<WildcardRecord> wildcards;
   /// The client may not reclaim, but may grant locks until it learns that or its lease ends.
   bool is_fenced = false;
   std::optional<nfs::Verifier> verifier;  ///< See `Client::get_identifying_verifier`.
+
+  // See state/recovery/witness_recovery.h.
+  std::vector<Credentials> visiting_users;        ///< From its VisitorRow.
+  std::optional<nfs::Verifier> witness_verifier;  ///< From its WitnessRow.
+  bool owes_report = false;                       ///< It may have entries that the log lacks.
 };
 
 /// Which delegations are recalled after a client's rights may have changed.
@@ -149,7 +164,7 @@ struct OpenRun {
   LeaseTime last_time{};
   uint64_t length = 0;
   FileId recorded_end_id = 0;
-  uint32_t stray_count = 0;  ///< Other first opens since that of `last_id`.
+  uint32_t nonsequential_count = 0;  ///< Other first opens since that of `last_id`.
 };
 
 /// One client ID and its lease.
@@ -161,7 +176,7 @@ struct Client {
   std::shared_ptr<HostUsage> host_usage;
   std::string implementation;  ///< The start of the nfs_impl_id4 name, for administrators.
   /// This project's library, which also stops granting locks at its lease deadline.
-  bool is_write_through = false;
+  bool is_rangefs_library = false;
   bool is_linux = false;                                ///< The kernel's NFS client.
   std::atomic<nfs::Features> features = 0;              ///< From EXTENSIONS. 0 if that was refused.
   std::atomic<bool> receives_durable_position = false;  ///< It has called CHECK_EPOCH.
@@ -188,7 +203,7 @@ struct Client {
   std::vector<std::shared_ptr<Session>> sessions;
   std::list<std::shared_ptr<Callback>> callback_queue;
   std::weak_ptr<Callback> unsent_offers;  ///< See state/delegation/upgrades.h.
-  FileAccessMap files;                    ///< Files with a Holder for this client.
+  FileRecordMap files;                    ///< Files with a Holder for this client.
   uint64_t record_id = 0;                 ///< 0 until the client has a recovery record.
   /// Silent for so long that its recovery record is erased. Its state remains in memory.
   bool is_dormant = false;
@@ -201,6 +216,8 @@ struct Client {
   AccessReview pending_access_review = AccessReview::kNone;
   ChangedFiles changed_files;
   OpenRun open_run;
+  VisitorRecord visitor_record;
+  std::optional<LogPosition> witness_position;  ///< Of its WitnessRow.
 
   Duration longest_recall{};
   KernelClientState kernel;
@@ -231,7 +248,7 @@ struct Client {
   /// The verifier, if nothing else tells this client from one that claims its owner and user. The
   /// library's owner is a secret, and it changes its verifier after each idle period.
   [[nodiscard]] std::optional<nfs::Verifier> get_identifying_verifier() const {
-    if (is_write_through || !principal.peer_identity.empty()) return std::nullopt;
+    if (is_rangefs_library || !principal.peer_identity.empty()) return std::nullopt;
     return verifier;
   }
 };

@@ -2,10 +2,13 @@
 
 #include "state/authorization/permissions.h"
 #include "state/model/server_state.h"
+#include "state/model/snapshot_location.h"
 #include "wire/file_types.h"
 #include "wire/name_types.h"
 
 namespace rangefs {
+
+struct SnapshotRead;
 
 /// The current or saved filehandle and stateid. `file_id` is 0 if there is none.
 struct CurrentFile {
@@ -14,6 +17,8 @@ struct CurrentFile {
   FileType type = FileType::kRegular;
   bool is_referral = false;
   std::optional<nfs::Stateid> stateid;
+  /// With it, `file_id` is kSnapshotFileId, and `type` tells only whether it is a directory.
+  std::optional<SnapshotLocation> snapshot;
 };
 
 /// A change of a file that `client` watches. See state/session/change_reports.h.
@@ -52,6 +57,7 @@ struct Compound : std::enable_shared_from_this<Compound> {
   bool is_replay = false;
   LogPosition required_position = 0;              ///< The reply waits until this is durable.
   std::vector<TriggeredWatch> triggered_watches;  ///< And until these are acknowledged.
+  std::shared_ptr<PendingEntry> pending_entry;    ///< And until this is settled.
 
   /// Set by a successful SEQUENCE.
   std::shared_ptr<Session> session;
@@ -80,6 +86,12 @@ struct Compound : std::enable_shared_from_this<Compound> {
   bool has_waited_for_recall = false;
   std::optional<WaitKind> wait_kind;  ///< The reply ends a wait of this kind.
   size_t reserved_bytes = 0;
+  /// The file data that it has read and written, and the last file that it did so in.
+  struct Transfer {
+    FileId file_id = 0;
+    uint64_t read_bytes = 0;
+    uint64_t written_bytes = 0;
+  } transfer;
   /// What the current operation did before it was suspended.
   struct Progress {
     FileId created_file_id = 0;
@@ -87,6 +99,8 @@ struct Compound : std::enable_shared_from_this<Compound> {
     bool was_parked = false;
     std::shared_ptr<AttributeQuery> attribute_query;
     std::optional<ChangeAttempt> pending_change;
+    bool names_snapshot_directory = false;
+    std::shared_ptr<SnapshotRead> snapshot_read;
   } progress;
 
   [[nodiscard]] ServerState& get_server() const { return context->server; }
@@ -95,7 +109,6 @@ struct Compound : std::enable_shared_from_this<Compound> {
   [[nodiscard]] Principal get_principal() const {
     return {principal_uid, connection->peer_identity};
   }
-  [[nodiscard]] bool has_write_deadline() const { return write_deadline != TimePoint::max(); }
   [[nodiscard]] bool is_past_write_deadline() const { return context->now >= write_deadline; }
   [[nodiscard]] bool is_speculative() const {
     return (name_flags & nfs::kNameSpeculativeOpen) != 0;
@@ -106,6 +119,17 @@ struct Compound : std::enable_shared_from_this<Compound> {
   }
   void add_statistic(ShardedStatistics::Field field, int64_t amount = 1) const {
     context->server.statistics.add(field, amount);
+  }
+  /// These two count bytes of the current file.
+  void record_read(uint64_t byte_count) {
+    add_statistic(&ServerStatistics::read_bytes, static_cast<int64_t>(byte_count));
+    transfer.file_id = current.file_id;
+    transfer.read_bytes += byte_count;
+  }
+  void record_write(uint64_t byte_count) {
+    add_statistic(&ServerStatistics::written_bytes, static_cast<int64_t>(byte_count));
+    transfer.file_id = current.file_id;
+    transfer.written_bytes += byte_count;
   }
   void require_durable(LogPosition position) {
     required_position = std::max(required_position, position);

@@ -38,12 +38,17 @@ class Connection {
 
   /// Starts closing the connection. Has the same restrictions as `send_record`.
   virtual void close_connection() = 0;
+  /// As `send_record`, but this record and those that follow wait until the server may reply again.
+  /// The connection may close instead.
+  virtual void hold_record(std::string_view /*record*/) { close_connection(); }
   /// Runs `task`, which continues one of the connection's requests, now or soon on another thread.
   /// Only a transport that has stopped discards it. No mutex may be held.
   virtual void run_task(std::function<void()>&& task) { task(); }
 
   /// For display. Constant from the first record on.
   std::string peer_address;
+  /// Of the other end of a Unix socket, or 0. Constant from the first record on.
+  uint32_t peer_process_id = 0;
   /// The subject of the verified TLS client certificate, or empty. A client ID is usable only over
   /// connections with the identity that created it. Constant from the first record on.
   std::string peer_identity;

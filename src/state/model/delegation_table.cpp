@@ -47,7 +47,7 @@ bool DelegationTable::is_conflict(const Delegation& delegation, const Client& cl
   if (delegation.client == &client) return is_lock && has_extent(delegation, range);
   if (delegation.kind == DelegationKind::kWrite) {
     // A holder that writes through has no data that a reader would miss, unless it is resending.
-    return !(use == FileUse::kRead && writer_->client->is_write_through &&
+    return !(use == FileUse::kRead && writer_->client->is_rangefs_library &&
              !may_resend_writes(*writer_));
   }
   if (use == FileUse::kRead) return false;

@@ -68,7 +68,7 @@ struct Delegation {
 
   // For ranges.
   uint64_t open_serial = 0;  ///< The delegation ends with this open.
-  bool wants_file = false;
+  bool requests_file_delegation = false;
   std::weak_ptr<Callback> offer;  ///< Of the whole file. Alive while queued or unanswered.
   LeaseTime next_offer_time{};
   bool has_unstable_writes = false;  ///< Their resend would undo a change of the mode or times.

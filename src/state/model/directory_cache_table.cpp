@@ -97,9 +97,12 @@ void DirectoryCacheTable::recall_grant(nfs::DirectoryPart part, PartState& state
 
 DirectoryCacheTable::Change DirectoryCacheTable::request_change(
     uint64_t client_serial, std::span<const nfs::DirectoryPart> parts, TimePoint now) {
-  Change change{.ready_time = inherited_expiry_};
+  Change change;
   bool has_recalled_grant = false;
   for (const nfs::DirectoryPart part : parts) {
+    if (!inherited_parts_ || inherited_parts_->contains(part)) {
+      change.ready_time = std::max(change.ready_time, inherited_expiry_);
+    }
     const auto entry = parts_.find(part);
     if (entry == parts_.end()) continue;
     PartState& state = entry->second;
@@ -135,6 +138,18 @@ bool DirectoryCacheTable::record_answer(const nfs::DirectoryRecall& recall,
   grant.release_time = std::min(grant.release_time, release_time);
   grant.holder->unacknowledged_recalls.erase(recall.serial);
   return --part->second.unanswered_count == 0;
+}
+
+std::optional<DirectoryCacheTable::PartSet> DirectoryCacheTable::list_leased_parts(
+    TimePoint now) const {
+  std::optional<PartSet> parts = now < inherited_expiry_ ? inherited_parts_ : PartSet{};
+  if (!parts) return parts;
+  for (const auto& [part, state] : parts_) {
+    for (const auto& [epoch, grant] : state.grants) {
+      if (now < grant.holder->expiry) parts->insert(part);
+    }
+  }
+  return parts;
 }
 
 TimePoint DirectoryCacheTable::end_epochs() {

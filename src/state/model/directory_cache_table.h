@@ -4,6 +4,8 @@
 
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
 #include <span>
 
 #include "base/time.h"
@@ -27,8 +29,16 @@ class DirectoryCacheTable {
   DirectoryCacheTable(Duration lease, uint64_t first_epoch)
       : lease_(lease), next_epoch_(first_epoch) {}
 
-  /// The previous server instance may have renewed leases until `start_time`.
-  void inherit_leases(TimePoint start_time) { inherited_expiry_ = start_time + lease_; }
+  using PartSet = std::set<nfs::DirectoryPart>;
+
+  /// The previous server instance may have renewed leases until `start_time`: on `parts`, or on
+  /// anything if those are unknown.
+  void inherit_leases(TimePoint start_time, std::optional<PartSet> parts = std::nullopt) {
+    inherited_expiry_ = start_time + lease_;
+    inherited_parts_ = std::move(parts);
+  }
+  /// What clients may use from `now` on without a renewal, or nothing if that is unknown.
+  [[nodiscard]] std::optional<PartSet> list_leased_parts(TimePoint now) const;
 
   /// Returns a result without grants.
   [[nodiscard]] nfs::CacheDirectoryResult renew_lease(uint64_t client_serial,
@@ -86,6 +96,7 @@ class DirectoryCacheTable {
   Duration lease_;
   uint64_t next_epoch_;
   TimePoint inherited_expiry_;
+  std::optional<PartSet> inherited_parts_;
   absl::btree_map<uint64_t, std::shared_ptr<Holder>> holders_;  // The current ones, by client.
   std::map<nfs::DirectoryPart, PartState> parts_;
   size_t grant_count_ = 0;

@@ -42,6 +42,17 @@ struct AccessCounts {
   uint32_t exclusive = 0;
 };
 
+/// See state/recovery/bounds_updates.h.
+struct BoundsState {
+  ReclaimBounds bounds;      ///< As in `Client::files`.
+  LogPosition position = 0;  ///< Of the latest widening.
+  LeaseTime trim_time = kNever;
+  LeaseTime last_lock_time = LeaseTime::min();
+  bool is_retained = false;    ///< No unlock shrinks them before `trim_time`.
+  bool was_delegated = false;  ///< More than a scan window, since they last shrank.
+  bool is_pinned = false;      ///< They never shrink, unless the client is the library.
+};
+
 /// One client's state on one file. The client's recovery record names the file while it exists.
 struct Holder {
   std::shared_ptr<Client> client;
@@ -50,6 +61,7 @@ struct Holder {
   absl::btree_map<std::string, uint64_t> open_serials;
   absl::btree_map<std::string, OwnerId> lock_owner_ids;
   LogPosition record_position = 0;
+  BoundsState bounds_state;
   bool is_watching_size = false;  ///< From the first WATCH_DATA on.
   bool is_watching = false;       ///< From WATCH_DATA until another client changes the data.
   uint64_t triggered_serial = 0;  ///< Of that change, while it may be unacknowledged.
@@ -68,7 +80,7 @@ struct LockOwner {
   size_t stateid_count = 0;
   std::optional<uint32_t> uid;  ///< Of the LOCK that created the owner.
 
-  [[nodiscard]] Party get_party() const {
+  [[nodiscard]] LockOwnerIdentity get_identity() const {
     return {holder->client->name, uid.value_or(holder->uid), name};
   }
 };
@@ -150,6 +162,7 @@ struct FileState {
   std::mutex mutex;
   bool is_removed = false;  ///< From the file table: look the file up again.
   bool is_orphan = false;
+  bool is_exempt_from_quotas = false;   ///< An orphan that no client has open or may reclaim.
   bool has_restore_mark = false;        ///< See state/recovery/restore_marks.h.
   std::unique_ptr<LastPath> last_path;  ///< Only of an orphan.
 
@@ -158,8 +171,12 @@ struct FileState {
   std::optional<AdvanceRecord> advance_record;  ///< Only while there is no holder.
   /// Of the last entry in a recovery record that was erased.
   LogPosition release_position = 0;
-  /// A write has had a deadline, so a lock on another server may have guarded it.
-  bool has_remotely_guarded_write = false;
+  LogPosition attribute_position = 0;        ///< Of the last SETATTR.
+  std::weak_ptr<PendingEntry> unsent_entry;  ///< See state/delegation/witnessed_opens.h.
+  /// All changes of the data after `unstable_start_position` are unstable writes of this client.
+  /// 0 if the last change was stable.
+  uint64_t unstable_client_serial = 0;
+  LogPosition unstable_start_position = 0;
   /// Until `append_deadline`, appends wait for the next part of this client's. 0 if there is none.
   uint64_t appending_client_serial = 0;
   LeaseTime append_deadline{};
@@ -167,7 +184,8 @@ struct FileState {
   size_t denying_open_count = 0;
   /// Unresolved Recovery objects that name this file, `coverage`, and `resend_grace_count`.
   size_t grace_count = 0;
-  size_t resend_grace_count = 0;  ///< See state/recovery/resend_grace.h.
+  std::vector<ReclaimBounds> grace_bounds;  ///< Of those references, except the default ones.
+  size_t resend_grace_count = 0;            ///< See state/recovery/resend_grace.h.
   std::optional<WildcardCoverage> coverage;
 
   LockTable locks;

@@ -1,5 +1,6 @@
 #include "state/model/file_table.h"
 
+#include "base/check.h"
 #include "storage/schema/tables.h"
 
 namespace rangefs {
@@ -18,7 +19,11 @@ void prefetch_holders(const FileState& file) {
 
 LockedFile::~LockedFile() {
   if (!file_) return;
-  if (file_->is_idle()) table_->remove_file(*file_);
+  if (file_->is_idle()) {
+    table_->remove_file(*file_);
+  } else if (file_->is_orphan) {
+    table_->update_quota_exemption(*file_);
+  }
   file_->mutex.unlock();
 }
 
@@ -31,12 +36,17 @@ LockedFile FileTable::find_and_lock(FileId file_id, bool may_create) {
       if (const auto iterator = shard.files.find(file_id); iterator != shard.files.end()) {
         prefetch_object(*iterator->second);
         file = iterator->second;
-      } else if (may_create) {
+      } else {
+        const auto deferred = shard.deferred_files.find(file_id);
+        if (!may_create && deferred == shard.deferred_files.end()) return {};
         file = std::make_shared<FileState>();
         file->id = file_id;
+        if (deferred != shard.deferred_files.end()) {
+          file->grace_count = deferred->second.grace_count;
+          file->grace_bounds = std::move(deferred->second.grace_bounds);
+          shard.deferred_files.erase(deferred);
+        }
         shard.files.emplace(file_id, file);
-      } else {
-        return {};
       }
     }
     file->mutex.lock();
@@ -48,6 +58,15 @@ LockedFile FileTable::find_and_lock(FileId file_id, bool may_create) {
   }
 }
 
+bool FileTable::defer_grace_reference(FileId file_id, const ReclaimBounds& bounds) {
+  Shard& shard = get_shard(file_id);
+  const std::scoped_lock lock{shard.mutex};
+  RANGEFS_CHECK(!shard.files.contains(file_id));
+  DeferredGrace& deferred = shard.deferred_files[file_id];
+  if (bounds != ReclaimBounds{}) deferred.grace_bounds.push_back(bounds);
+  return deferred.grace_count++ == 0;
+}
+
 void FileTable::remove_file(FileState& file) {
   if (file.is_orphan) store_.delete_orphan(file.id);
   if (file.last_path && file.last_path->is_stored) store_.erase_row<LastPathRow>({file.id});
@@ -55,6 +74,13 @@ void FileTable::remove_file(FileState& file) {
   Shard& shard = get_shard(file.id);
   const std::scoped_lock lock{shard.mutex};
   shard.files.erase(file.id);
+}
+
+void FileTable::update_quota_exemption(FileState& orphan) {
+  const bool is_exempt = orphan.holders.empty() && orphan.grace_count == 0 && !orphan.coverage;
+  if (std::exchange(orphan.is_exempt_from_quotas, is_exempt) != is_exempt) {
+    store_.set_quota_exemption(orphan.id, is_exempt);
+  }
 }
 
 void FileTable::visit_files(const std::function<void(FileState&)>& visit) {

@@ -37,18 +37,28 @@ class FileTable {
   /// Creates the state if there is none.
   LockedFile lock_file(FileId file_id) { return find_and_lock(file_id, true); }
   LockedFile lock_file_if_present(FileId file_id) { return find_and_lock(file_id, false); }
-  /// Locks each file in turn.
+  /// Adds a grace reference to a file that has no state, and gives it none until it is looked up.
+  /// Returns whether that is its first reference.
+  bool defer_grace_reference(FileId file_id, const ReclaimBounds& bounds);
+  /// Locks each file in turn, except those with only deferred references.
   void visit_files(const std::function<void(FileState&)>& visit);
 
  private:
   friend class LockedFile;
+  /// The fields of FileState with the same names.
+  struct DeferredGrace {
+    size_t grace_count = 0;
+    std::vector<ReclaimBounds> grace_bounds;
+  };
   struct alignas(64) Shard {
     std::mutex mutex;
     boost::unordered_flat_map<FileId, std::shared_ptr<FileState>> files;
+    boost::unordered_flat_map<FileId, DeferredGrace> deferred_files;
   };
 
   LockedFile find_and_lock(FileId file_id, bool may_create);
   void remove_file(FileState& file);
+  void update_quota_exemption(FileState& orphan);
   Shard& get_shard(FileId file_id) { return shards_[file_id % shards_.size()]; }
 
   RecoveryStore& store_;

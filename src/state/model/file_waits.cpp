@@ -21,7 +21,7 @@ void keep_wait(Compound& compound, FileState& file, FileWait wait) {
   ServerState& server = compound.get_server();
   wait.last_time = compound.context->now;
   wait.expiry = server.get_lease_time() +
-                (wait.client->is_write_through ? kOwnClientWaitTimeout : kRetryReservation);
+                (wait.client->is_rangefs_library ? kOwnClientWaitTimeout : kRetryReservation);
   schedule_file_check(server, file, wait.expiry);
   file.waits.push_back(std::move(wait));
 }
@@ -61,7 +61,7 @@ bool has_slot_for_wait(Compound& compound, WaitCause cause, FileUse use) {
                                         compound.get_server().options.park_timeout / 2;
   // A write that extends the file is a use of its metadata.
   const bool is_limited_write = (use == FileUse::kWrite || use == FileUse::kMetadata) &&
-                                compound.get_client().is_write_through;
+                                compound.get_client().is_rangefs_library;
   if (!(is_long || is_limited_write) || compound.park_deadline != kNever) return true;
   const Session& session = *compound.session;
   const std::scoped_lock lock{session.client->mutex};

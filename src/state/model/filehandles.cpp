@@ -16,6 +16,15 @@ struct Filehandle {
   uint64_t generation = 0;
 };
 
+struct SnapshotFilehandle {
+  static constexpr uint32_t kVersion = 2;
+  static constexpr size_t kSize = 68;
+
+  uint32_t version = kVersion;
+  std::array<uint8_t, 8> store_tag{};
+  SnapshotLocation location;
+};
+
 std::array<uint8_t, 8> get_store_tag(const ServerState& server) {
   std::array<uint8_t, 8> tag{};
   std::copy_n(server.store_id.begin(), tag.size(), tag.begin());
@@ -34,6 +43,27 @@ void set_current_file(Compound& compound, const FileMetadata& file) {
                       .generation = file.generation,
                       .type = file.type,
                       .is_referral = is_referral(file)};
+}
+
+std::string encode_filehandle(const ServerState& server, const SnapshotLocation& location) {
+  return encode_xdr(SnapshotFilehandle{.store_tag = get_store_tag(server), .location = location});
+}
+
+std::optional<SnapshotLocation> decode_snapshot_filehandle(const ServerState& server,
+                                                           std::string_view bytes) {
+  SnapshotFilehandle handle;
+  if (bytes.size() != SnapshotFilehandle::kSize || !XdrReader{bytes}(handle) ||
+      handle.version != SnapshotFilehandle::kVersion || handle.store_tag != get_store_tag(server) ||
+      (handle.location.position == 0 && handle.location.cookie != 0)) {
+    return std::nullopt;
+  }
+  return handle.location;
+}
+
+void set_current_file(Compound& compound, const SnapshotLocation& location) {
+  compound.current = {.file_id = kSnapshotFileId,
+                      .type = location.cookie == 0 ? FileType::kDirectory : FileType::kRegular,
+                      .snapshot = location};
 }
 
 bool is_valid_utf8(std::string_view text) {

@@ -11,6 +11,11 @@ inline constexpr size_t kMaxNameSize = 255;
 /// The same on every replica and after every restart.
 std::string encode_filehandle(const ServerState& server, FileId file_id, uint64_t generation);
 
+std::string encode_filehandle(const ServerState& server, const SnapshotLocation& location);
+/// Nothing unless `bytes` are such a filehandle of this store.
+std::optional<SnapshotLocation> decode_snapshot_filehandle(const ServerState& server,
+                                                           std::string_view bytes);
+
 struct FileIdentity {
   FileId file_id = 0;
   uint64_t generation = 0;
@@ -21,6 +26,7 @@ NfsResult<FileIdentity> decode_filehandle(const ServerState& server, std::string
 
 /// Sets the current filehandle and clears the current stateid.
 void set_current_file(Compound& compound, const FileMetadata& file);
+void set_current_file(Compound& compound, const SnapshotLocation& location);
 
 bool is_valid_utf8(std::string_view text);
 

@@ -39,7 +39,7 @@ struct ClientReport {
 };
 
 /// Who holds or waits.
-struct Party {
+struct LockOwnerIdentity {
   ClientName client;
   std::optional<uint32_t> uid;
   /// A lock owner or machine name, which may name a process (wire/process_names.h).
@@ -78,8 +78,8 @@ struct CurrentWait {
   WaitCause cause = WaitCause::kLock;
   Duration duration{};  ///< Since the first request, through all its retries.
   LockRange range;
-  Party waiter;
-  std::optional<Party> holder;  ///< One of those in the way.
+  LockOwnerIdentity waiter;
+  std::optional<LockOwnerIdentity> holder;  ///< One of those in the way.
   bool is_holder_silent = false;
   Duration remaining_time{};  ///< Of the holder's lease, or of the grace period.
 };
@@ -115,10 +115,14 @@ struct GraceReport {
   X(compounds, "COMPOUND requests received")                                          \
   X(replays, "Retransmissions answered from the reply cache")                         \
   X(opens, "Successful OPEN operations")                                              \
+  X(witnessed_entries, "Recovery entries that a witness retained")                    \
+  X(witnessed_entries_restored, "Those that the log lacked after a restart")          \
   X(lock_requests, "LOCK, LOCKT and LOCKU operations")                                \
   X(locks_granted, "Locks granted, including transfers and reclaims")                 \
   X(locks_denied, "LOCK operations answered with NFS4ERR_DENIED")                     \
   X(locks_reclaimed, "Locks reclaimed after a restart")                               \
+  X(bounds_widenings, "Log entries that widened a client's reclaim bounds")           \
+  X(bounds_trims, "Log entries that narrowed a client's reclaim bounds")              \
   X(read_bytes, "Bytes returned by READ")                                             \
   X(written_bytes, "Bytes accepted by WRITE")                                         \
   X(delegations_granted, "Delegations granted, including reclaims")                   \
@@ -233,6 +237,21 @@ struct FenceList {
   uint64_t version = 0;             ///< Changes with the list, and with the server instance.
   std::vector<uint64_t> fence_ids;  ///< Sorted.
   bool is_confirmed = true;         ///< Every other replica group has stored all of them.
+};
+
+/// Asks the other replica groups to drain a Linux client. See state/linux_compat/peer_drains.h.
+struct DrainRequest {
+  uint64_t id = 0;
+  uint64_t fence_id = 0;
+  bool operator==(const DrainRequest&) const = default;
+};
+
+/// Tells the other replica groups that this one has recalled the change leases of some mounts. See
+/// state/session/change_leases.h.
+struct LeaseNotice {
+  uint64_t id = 0;
+  std::vector<uint64_t> mount_ids;
+  bool operator==(const LeaseNotice&) const = default;
 };
 
 /// Called from any thread, possibly with core mutexes held: methods must not block or call the

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <set>
@@ -30,10 +31,29 @@ struct KernelClientRecords {
     uint64_t key = 0;
     std::optional<FileId> written_file_id;
   };
+  /// See state/linux_compat/host_drains.h.
+  struct Host {
+    KernelHostRow row;
+    std::weak_ptr<Client> client;
+    uint64_t requested_serial = 0;
+    uint64_t drained_serial = 0;
+    LogPosition drained_position = 0;  ///< `drained_serial` counts once this is durable.
+    uint32_t poll_count = 0;           ///< In the current drain.
+    bool has_poll_timer = false;
+    bool is_registered = false;  ///< See state/linux_compat/peer_drains.h.
+  };
+  /// The IDs of a host's latest requests. See state/linux_compat/peer_drains.h.
+  struct PeerDrain {
+    uint64_t confirmed_id = 0;
+    uint64_t published_id = 0;
+    uint64_t requested_id = 0;
+  };
 
   /// Other replica groups hold a part of the namespace, and must know each fence.
   std::atomic<bool> has_peer_groups = false;
   std::atomic<bool> has_fences = false;  ///< Own or imported ones.
+  std::atomic<int64_t> overdue_host_count = 0;
+  std::atomic<bool> has_unregistered_hosts = false;  ///< Written under `mutex`.
 
   std::mutex mutex;  ///< Only the timers' mutex is taken under it. Guards the fields below.
   std::map<Identity, LockUser> lock_users;
@@ -44,6 +64,11 @@ struct KernelClientRecords {
   uint64_t first_fence_version = 0;
   uint64_t confirmed_fence_version = 0;  ///< Every peer group has stored this version.
   std::set<std::pair<uint64_t, std::string>> imported_fences;  ///< Fence IDs, and their groups.
+  std::map<uint64_t, Host> hosts;                              ///< By fence ID.
+  std::map<uint64_t, PeerDrain> peer_drains;   ///< By fence ID. Each has an unconfirmed request.
+  std::function<void()> on_peer_work = [] {};  ///< See `NfsServer::set_peer_work_handler`.
+  bool registers_hosts = false;
+  uint64_t drain_serial = 0;  ///< Counts the requests for drains, here and in the peer groups.
   /// By the ID of the client's recovery record, file and lock owner.
   std::map<std::tuple<uint64_t, FileId, std::string>, Downgrade> downgrades;
   /// By hashes of the sender's host and of the slot.

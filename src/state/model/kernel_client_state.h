@@ -2,7 +2,9 @@
 
 #include <array>
 #include <atomic>
+#include <boost/container/flat_set.hpp>
 #include <map>
+#include <memory>
 #include <set>
 
 #include "locks/lock_types.h"
@@ -10,6 +12,8 @@
 #include "storage/store_types.h"
 
 namespace rangefs {
+
+struct Callback;
 
 struct WrittenBytes {
   FileId file_id = 0;
@@ -33,14 +37,14 @@ struct PendingChange {
 struct ChangeAttempt {
   uint64_t key = 0;
   bool survives_its_program = false;  ///< Linux retries it even after its program is killed.
+  bool has_live_program = false;      ///< It is a retry that only a live program sends.
 };
 
 /// See state/linux_compat/resend_window.h.
 struct ResendWindow {
-  enum class Phase : uint8_t { kClosed, kBeforeFirstLock, kAfterFirstLock };
-
-  std::atomic<Phase> phase = Phase::kClosed;  ///< May be read without the client's mutex.
-  LeaseTime start_time = kNever;              ///< Of RECLAIM_COMPLETE.
+  std::atomic<bool> is_open = false;  ///< May be read without the client's mutex.
+  bool has_admitted_lock = false;
+  LeaseTime start_time = kNever;  ///< Of RECLAIM_COMPLETE.
   /// When it became certain that every request from before the recovery had arrived.
   LeaseTime drain_time = kNever;
   uint32_t request_count = 0;
@@ -58,11 +62,33 @@ struct ArrivalOrder {
   std::map<uint64_t, uint64_t> barriers;
 };
 
+using SlotIdSet = boost::container::flat_set<uint32_t>;
+
+/// See state/linux_compat/queue_drain.h.
+// NOLINTNEXTLINE(bugprone-exception-escape): moving a flat_set allocates nothing.
+struct QueueDrain {
+  enum class Step : uint8_t { kProbing, kQueued, kInTransit, kPending, kReplying, kDrained };
+
+  uint64_t serial = 0;  ///< It serves the requests for a drain up to this one.
+  /// Of its start, of the end of kPending, or of the latest request that is no lone SEQUENCE.
+  LeaseTime progress_time{};
+  Step step = Step::kProbing;
+  std::shared_ptr<Callback> probe;  ///< The unanswered one.
+  SlotIdSet used_slot_ids;          ///< In this step.
+  SlotIdSet awaited_slot_ids;
+  LeaseTime arrival_time = kNever;  ///< When kInTransit ended.
+};
+
 /// What the KernelClientGuard knows of one client ID. Guarded by the client's mutex.
 struct KernelClientState {
   std::map<uint64_t, PendingChange> pending_changes;  ///< By a hash of the request.
   std::map<uint64_t, LeaseTime> unlock_start_times;   ///< Of postponed LOCKUs, by a hash of each.
+  std::map<uint64_t, uint64_t> unlock_drain_ids;  ///< Their requests to the peer groups, likewise.
   ArrivalOrder arrival_order;
+  SlotIdSet change_slot_ids;  ///< The slots whose latest request is a change.
+  std::optional<QueueDrain> drain;
+  /// While the host is overdue, by a hash of each creating OPEN: when it first got NFS4ERR_DELAY.
+  std::map<uint64_t, LeaseTime> delayed_create_times;
   ResendWindow resend_window;
   std::set<FileId> resend_file_ids;  ///< See state/recovery/resend_grace.h.
   std::atomic<bool> has_resend_grace =

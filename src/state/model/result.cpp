@@ -26,6 +26,8 @@ Status convert_error(StoreError error) {
       return Status::kFBig;
     case StoreError::kNoSpace:
       return Status::kNoSpc;
+    case StoreError::kQuotaExceeded:
+      return Status::kDQuot;
     case StoreError::kIo:
       return Status::kIo;
     case StoreError::kWouldBlock:

@@ -14,6 +14,8 @@
 
 namespace rangefs {
 
+class HostWitness;
+
 /// A request past a limit gets NFS4ERR_NOSPC, or NFS4ERR_DELAY for `max_clients`. Reclaims,
 /// delegation returns and unlocks may use `kTransferFactor` times the stateid and lock limits.
 struct StateLimits {
@@ -54,6 +56,9 @@ struct NfsServerOptions {
   StateLimits limits;
   /// Longest time that a conflicting request is parked before it gets a retry reply.
   Duration park_timeout = std::chrono::seconds{1};
+  /// A client may rely on witnesses for this long after its last open of a delegated file. The
+  /// files of a witness that is lost in a restart wait for all such clients.
+  Duration visitor_record_lifetime = std::chrono::seconds{2};
   /// Time without contention before a file is delegated again. It starts at the minimum and
   /// doubles, up to the maximum, each time that a delegation is recalled soon after its grant.
   Duration min_delegation_holdoff = std::chrono::seconds{1};
@@ -68,6 +73,8 @@ struct NfsServerOptions {
   std::function<bool()> may_reply;
   /// If set, must outlive the server.
   ServerObserver* observer = nullptr;
+  /// If set, must outlive the server and the store's callbacks.
+  HostWitness* host_witness = nullptr;
   /// Times directory leases, and events that start in a store callback.
   std::function<TimePoint()> read_clock = BootClock::now;
 };

@@ -1,8 +1,14 @@
 #include "state/model/server_state.h"
 
+#include <xxhash.h>
+
 #include <bit>
 
 namespace rangefs {
+
+size_t OwnerHash::operator()(std::string_view owner) const {
+  return XXH3_64bits_withSeed(owner.data(), owner.size(), seed);
+}
 
 ServerState::ServerState(Store& store, NfsServerOptions options, EventHandlers handlers,
                          TimePoint now)
@@ -18,6 +24,8 @@ ServerState::ServerState(Store& store, NfsServerOptions options, EventHandlers h
       directory_caches(this->options.directory_cache_lease,
                        std::bit_cast<uint64_t>(write_verifier)),
       parent_restrictions(std::bit_cast<uint64_t>(write_verifier)),
+      owners(0, OwnerHash{generate_random<uint64_t>()}),
+      absent_clients(0, owners.hash_function()),
       mutable_store_(store) {
   lifetime->server = this;
 }

@@ -4,15 +4,22 @@
 // locks two files. The volume, timer, file table and connection mutexes come last. Work that would
 // break the order goes through EventContext.
 
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered_map.hpp>
 #include <map>
 #include <shared_mutex>
 
+#include "base/spinning_lock.h"
 #include "locks/wait_graph.h"
 #include "state/authorization/authorizer.h"
+#include "state/model/activity_sampler.h"
 #include "state/model/directory_cache_table.h"
 #include "state/model/directory_holdoff_table.h"
+#include "state/model/entry_lease_table.h"
 #include "state/model/file_table.h"
 #include "state/model/kernel_client_records.h"
+#include "state/model/lease_recall_table.h"
+#include "state/model/lock_pace_table.h"
 #include "state/model/parent_restriction_table.h"
 #include "state/model/server_options.h"
 #include "state/model/statistics.h"
@@ -38,6 +45,17 @@ struct OwnerRecord {
   /// An earlier client ID of the same client instance, which may be granting local locks until its
   /// successor's RECLAIM_COMPLETE shows that it knows of the loss.
   std::shared_ptr<Client> fenced;
+};
+
+using OwnerAndPrincipal = std::pair<std::string, Principal>;
+
+/// Hashes only the owner of a key, so that all principals of an owner are in one bucket.
+struct OwnerHash {
+  using is_transparent = void;
+  size_t operator()(std::string_view owner) const;
+  size_t operator()(const OwnerAndPrincipal& key) const { return (*this)(key.first); }
+
+  uint64_t seed = 0;  ///< Random, because clients choose their owners.
 };
 
 /// See state/recovery/wildcard_records.h. Constant from the start until the count reaches 0.
@@ -108,10 +126,17 @@ struct ServerState {
   std::atomic<size_t> upgrade_count = 0;
   TimerQueue timers;
   ShardedStatistics statistics;
+  ActivitySampler activity_sampler;
   Authorizer authorizer;
   FileTable files;
+  LockPaceTable lock_paces;
+  EntryLeaseTable entry_leases{options.directory_cache_lease};
+  LeaseRecallTable lease_recalls;
+  uint64_t inherited_recall_id = 0;  ///< Of the previous instance's change leases. Constant.
   CoveredFiles covered_files;
+  FileReservations file_reservations;
   KernelClientRecords kernel_clients;
+  std::atomic<uint64_t> snapshot_stateid_count = 0;
   /// Keeps a name bound to one file from its lookup to its removal or creation.
   std::mutex namespace_mutex;
   // Guarded by `namespace_mutex`.
@@ -132,19 +157,21 @@ struct ServerState {
   std::mutex wait_graph_mutex;  ///< Taken with no other mutex held.
   WaitGraph wait_graph;
 
-  std::mutex registry_mutex;
+  /// After a failover all clients take it at once, six times each. So its tables are hashed, and
+  /// its holders allocate beforehand. See journal/design/state/reclaim-latency.md.
+  SpinningMutex registry_mutex;
   // Guarded by `registry_mutex`.
   uint64_t last_client_serial = 0;
   nfs::ClientId eviction_cursor = 0;  ///< Where the next search for a client to evict starts.
-  std::map<nfs::ClientId, std::shared_ptr<Client>> clients;
-  std::map<std::string, OwnerRecord, std::less<>> owners;
+  absl::btree_map<nfs::ClientId, std::shared_ptr<Client>> clients;
+  boost::unordered_map<std::string, OwnerRecord, OwnerHash, std::equal_to<>> owners;
   std::map<std::string, std::shared_ptr<HostUsage>> host_usages;
-  std::map<nfs::SessionId, std::shared_ptr<Session>> sessions;
+  boost::unordered_flat_map<nfs::SessionId, std::shared_ptr<Session>> sessions;
   /// By host name and serial: clients with an instance token whose backchannel has closed. Some
   /// have reconnected since.
   std::map<std::pair<std::string, uint64_t>, std::shared_ptr<Client>> disconnected_clients;
   /// Clients of the previous instance that have not returned, by owner and principal.
-  std::multimap<std::pair<std::string, Principal>, std::unique_ptr<Recovery>> absent_clients;
+  boost::unordered_multimap<OwnerAndPrincipal, std::unique_ptr<Recovery>, OwnerHash> absent_clients;
   /// By record ID: clients that have sent RECLAIM_COMPLETE during a server-wide grace period. They
   /// keep their Recovery until it ends.
   std::map<uint64_t, std::shared_ptr<Client>> completed_clients;

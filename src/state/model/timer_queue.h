@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/spinning_lock.h"
 #include "base/time.h"
 
 namespace rangefs {
@@ -61,7 +62,7 @@ class TimerQueue {
   void sort_new_timers();
   void purge_next_timers();
 
-  alignas(64) std::mutex mutex_;
+  alignas(64) SpinningMutex mutex_;
   std::vector<std::pair<LeaseTime, Timer>> new_timers_;  ///< Guarded by `mutex_`.
 
   alignas(64) absl::btree_map<Key, Timer> timers_;

@@ -6,6 +6,27 @@
 #include "state/arbitration/volume_parents.h"
 
 namespace rangefs {
+namespace {
+
+/// The longest tick of Linux's clock, within which a local file system keeps a change time too.
+constexpr uint32_t kTickNanoseconds = 10'000'000;
+
+Timestamp subtract_tick(Timestamp time) {
+  if (time.nanoseconds >= kTickNanoseconds)
+    return {time.seconds, time.nanoseconds - kTickNanoseconds};
+  return {time.seconds - 1, time.nanoseconds + uint32_t{std::nano::den} - kTickNanoseconds};
+}
+
+}  // namespace
+
+// tar and rsync set the owner and the mode that a new file already has.
+bool AttributeMutation::is_redundant() const {
+  const FileMetadata& metadata = request_.metadata;
+  if (!has_only_permissions_ || get_updated_security(metadata, update_) != get_security(metadata))
+    return false;
+  const Timestamp now = compound_.get_store().get_current_time();
+  return metadata.change_time <= now && subtract_tick(now) < metadata.change_time;
+}
 
 Status AttributeMutation::check_access() {
   const Credentials& caller = compound_.caller;
@@ -38,8 +59,12 @@ MutationEffects AttributeMutation::plan_effects() {
 }
 
 NfsResult<LogPosition> AttributeMutation::change_store(Store& store) {
-  return convert_result(
-      store.update_metadata(request_.file.id, update_, compound_.get_call_record()));
+  // The reply confirms the file's latest change, which may not be durable yet.
+  if (is_redundant()) return std::min(request_.metadata.change, store.get_last_position());
+  RANGEFS_ASSIGN_OR_RETURN(position, convert_result(store.update_metadata(
+                                         request_.file.id, update_, compound_.get_call_record())));
+  request_.file.attribute_position = position;
+  return position;
 }
 
 void AttributeMutation::update_state() {

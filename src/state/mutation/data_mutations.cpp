@@ -97,7 +97,7 @@ NfsResult<LogPosition> WriteMutation::change_store(Store& store) {
     RANGEFS_ASSIGN_OR_RETURN(position, store_part(store, part));
     last_position = position;
   }
-  for (const ByteSpan part : parts) forget_extents(compound_, file, part);
+  for (const ByteSpan part : parts) erase_extents(compound_, file, part);
   return last_position;
 }
 
@@ -110,7 +110,7 @@ NfsResult<LogPosition> WriteMutation::store_part(Store& store, ByteSpan part) {
                        compound_.get_call_record(), times ? &*times : nullptr);
   if (position || position.error() != StoreError::kWouldBlock) return convert_result(position);
   if (!try_reserve_memory(compound_)) return Failure{Status::kDelay};
-  store.call_when_writable(make_wake_callback(compound_));
+  store.queue_write(request_.file.id, {args_.offset, data_.size()}, make_wake_callback(compound_));
   return Failure{kSuspended};
 }
 
@@ -118,12 +118,9 @@ NfsResult<LogPosition> AllocateMutation::change_store(Store& store) {
   const FileMetadata& metadata = request_.metadata;
   if (span_.end > Store::kMaxFileSize) return Failure{Status::kFBig};
   RANGEFS_RETURN_IF_ERROR(check_available_space(store, metadata.file_id, span_));
-  // The size may come from a write that is not yet stable.
-  if (span_.end <= metadata.size) return store.get_last_position();
-  const MetadataUpdate update{.mode = get_mode_after_write(compound_.caller, metadata),
-                              .size = span_.end};
-  return convert_result(
-      store.update_metadata(metadata.file_id, update, compound_.get_call_record()));
+  return convert_result(store.allocate_range(
+      metadata.file_id, {span_.offset, span_.end - span_.offset},
+      get_mode_after_write(compound_.caller, metadata), compound_.get_call_record()));
 }
 
 Status DeallocateMutation::wait_for_conflicts() {

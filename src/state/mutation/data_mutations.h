@@ -18,6 +18,9 @@ class DataMutation : public Mutation {
 
   Status check_access() override;
   Status wait_for_conflicts() override;
+  [[nodiscard]] std::array<FileId, 2> list_changed_files() const final {
+    return {request_.file.id};
+  }
   MutationEffects plan_effects() override;
   /// Call before the data changes.
   Status clear_set_id_bits(Store& store);

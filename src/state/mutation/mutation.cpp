@@ -1,7 +1,10 @@
 #include "state/mutation/mutation.h"
 
+#include "state/arbitration/io_access.h"
 #include "state/linux_compat/kernel_client_guard.h"
 #include "state/mutation/audit_records.h"
+#include "state/mutation/entry_recalls.h"
+#include "state/session/change_leases.h"
 #include "state/session/change_reports.h"
 
 namespace rangefs {
@@ -14,11 +17,13 @@ Status apply_mutation(Mutation& mutation) {
   KernelClientGuard kernel_guard{compound};
   RANGEFS_RETURN_IF_ERROR(kernel_guard.check_change());
   RANGEFS_RETURN_IF_ERROR(mutation.wait_for_conflicts());
+  RANGEFS_RETURN_IF_ERROR(wait_for_entry_leases(compound, mutation.list_changed_files()));
 
   const MutationEffects effects = mutation.plan_effects();
   if (!effects.audit_events.empty() && server.observer.has_backlog()) return Status::kDelay;
   if (FileState* file = effects.written_file) {
-    if (compound.has_write_deadline()) file->has_remotely_guarded_write = true;
+    RANGEFS_RETURN_IF_ERROR(wait_for_change_leases(compound, *file, effects.may_resize));
+    record_write_stability(compound, *file, effects.is_unstable);
     report_change(compound, *file, effects.may_resize);
     kernel_guard.record_write(*file, effects.written_range);
   }

@@ -2,6 +2,7 @@
 
 // The one path by which a request changes a file or a directory.
 
+#include <array>
 #include <vector>
 
 #include "state/model/compound.h"
@@ -37,6 +38,8 @@ class Mutation {
   virtual Status check_access() = 0;
   /// Returns kOk once no other client's state or cache conflicts with the change.
   virtual Status wait_for_conflicts() = 0;
+  /// The existing files whose attributes or names change, padded with 0. Their mutexes are held.
+  [[nodiscard]] virtual std::array<FileId, 2> list_changed_files() const = 0;
   virtual MutationEffects plan_effects() = 0;
   /// Returns the position that the reply depends on.
   virtual NfsResult<LogPosition> change_store(Store& store) = 0;

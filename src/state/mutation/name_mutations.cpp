@@ -6,6 +6,7 @@
 #include "state/arbitration/directory_recalls.h"
 #include "state/arbitration/holders.h"
 #include "state/model/file_waits.h"
+#include "storage/schema/tables.h"
 
 namespace rangefs {
 namespace {
@@ -23,6 +24,15 @@ Status check_unlink_access(const Compound& compound, const FileMetadata& directo
   ServerState& server = compound.get_server();
   const std::shared_lock lock{server.volume_mutex};
   return server.referral_ancestor_ids.contains(file.file_id) ? Status::kPerm : Status::kOk;
+}
+
+/// A directory's quota would end with it, and only the administrator removes a quota.
+Status check_removal_access(const Compound& compound, const FileMetadata& directory,
+                            const FileMetadata& file) {
+  RANGEFS_RETURN_IF_ERROR(check_unlink_access(compound, directory, file));
+  const bool has_quota = file.type == FileType::kDirectory &&
+                         compound.get_server().store.find_row<TreeQuotaRow>({file.file_id});
+  return has_quota ? Status::kPerm : Status::kOk;
 }
 
 /// A file without a name is deleted when its last state is released.
@@ -87,12 +97,15 @@ Status LinkMutation::wait_for_other_conflicts() {
 }
 
 NfsResult<LogPosition> LinkMutation::change_store(Store& store) {
+  // A restore recreates links in any order. Only root gains anything by imitating its name.
+  const bool is_restore = compound_.caller.uid == 0 &&
+                          compound_.get_client().name.owner.starts_with(kRestoreClientName);
   return convert_result(store.link_file(file_.file_id, entry_.directory.file_id, entry_.name,
-                                        compound_.get_call_record()));
+                                        compound_.get_call_record(), is_restore));
 }
 
 Status RemoveMutation::check_access() {
-  return check_unlink_access(compound_, entry_.directory, file_);
+  return check_removal_access(compound_, entry_.directory, file_);
 }
 
 Status RemoveMutation::wait_for_other_conflicts() {
@@ -119,7 +132,7 @@ Status RenameMutation::check_access() {
   RANGEFS_RETURN_IF_ERROR(check_move_permissions(compound_.caller, file_, target_.directory));
   RANGEFS_RETURN_IF_ERROR(check_unlink_access(compound_, source_.directory, file_));
   if (replaced_file_ == nullptr) return Status::kOk;
-  return check_unlink_access(compound_, target_.directory, *replaced_file_);
+  return check_removal_access(compound_, target_.directory, *replaced_file_);
 }
 
 Status RenameMutation::lock_files() {

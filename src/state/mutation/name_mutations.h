@@ -27,6 +27,7 @@ class CreateMutation final : public Mutation {
  private:
   Status check_access() override;
   Status wait_for_conflicts() override;
+  [[nodiscard]] std::array<FileId, 2> list_changed_files() const override { return {}; }
   MutationEffects plan_effects() override { return {}; }
   NfsResult<LogPosition> change_store(Store& store) override;
 
@@ -49,6 +50,9 @@ class NameMutation : public Mutation {
   /// The conflicts that remain after `lock_files`.
   virtual Status wait_for_other_conflicts() = 0;
   Status wait_for_conflicts() final;
+  [[nodiscard]] std::array<FileId, 2> list_changed_files() const final {
+    return {files_.front()->id, files_.size() > 1 ? files_.back()->id : 0};
+  }
   /// Appends to `files_`.
   Status lock_file(FileId file_id);
   /// Fails if an open of one of `files_` denies writing.

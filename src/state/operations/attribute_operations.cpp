@@ -3,6 +3,7 @@
 #include "state/linux_compat/attribute_queries.h"
 #include "state/operations/attributes.h"
 #include "state/operations/operations.h"
+#include "state/operations/snapshot_files.h"
 
 namespace rangefs {
 namespace {
@@ -13,13 +14,17 @@ using nfs::Bitmap;
 /// The current file as other clients see it, which may need a query of its delegation holder.
 NfsResult<nfs::Attributes> query_current_attributes(Compound& compound, const Bitmap& mask) {
   RANGEFS_RETURN_IF_ERROR(check_readable(mask));
+  if (compound.current.snapshot) {
+    RANGEFS_ASSIGN_OR_RETURN(read, read_snapshot_file(compound, 0));
+    return get_snapshot_attributes(compound, read->file, mask);
+  }
   auto stored = compound.get_store().get_metadata(compound.current.file_id);
   if (!stored && compound.looked_up_file.file_id == compound.current.file_id) {
     stored = compound.looked_up_file;
   }
   RANGEFS_ASSIGN_OR_RETURN(file, stored);
   RANGEFS_RETURN_IF_ERROR(query_delegation_holders(compound, mask, {&file, 1}));
-  return get_attributes(compound.get_server(), file, mask);
+  return get_attributes(compound, file, mask);
 }
 
 void append_store_id(ServerState& server, nfs::FsLocations& referral) {
@@ -65,7 +70,7 @@ Status execute_operation(Compound& compound, const nfs::NVerifyArgs& args) {
 
 Status execute_operation(Compound& compound, const nfs::SetAttrArgs& args) {
   const StoreReader& store = compound.get_store();
-  RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, args.attributes));
+  if (args.attributes.mask.has(Attr::kModeUmask)) return Status::kInval;
   // An empty update needs no permission, so it must not start a recall.
   if (!args.attributes.mask.has_any()) {
     compound.reply(args.attributes.mask);
@@ -75,6 +80,7 @@ Status execute_operation(Compound& compound, const nfs::SetAttrArgs& args) {
   if (compound.current.type == FileType::kDirectory) namespace_lock.lock();
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
+  RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, args.attributes, metadata.uid));
   AttributeMutation mutation{compound, *file, metadata, args.stateid, requested};
   RANGEFS_RETURN_IF_ERROR(apply_mutation(mutation));
   compound.reply(args.attributes.mask);
@@ -89,12 +95,17 @@ Status execute_operation(Compound& compound, const nfs::AccessArgs& args) {
       nfs::kAccessModify | nfs::kAccessExtend | (is_directory ? nfs::kAccessDelete : 0);
   const AccessMask permissions =
       Authorizer::get_allowed_access(compound.caller, get_security(file));
+  const uint32_t xattr_bits =
+      nfs::kAccessXattrRead | nfs::kAccessXattrWrite | nfs::kAccessXattrList;
+  const bool may_write_xattrs = check_xattr_write_permissions(compound.caller, file) == Status::kOk;
+  const uint32_t supported =
+      nfs::kAccessRead | modify | search | (compound.minor_version == 2 ? xattr_bits : 0);
   const uint32_t allowed =
-      ((permissions & kMayRead) != 0 ? nfs::kAccessRead : 0) |
+      nfs::kAccessXattrList | (may_write_xattrs ? nfs::kAccessXattrWrite : 0) |
+      ((permissions & kMayRead) != 0 ? nfs::kAccessRead | nfs::kAccessXattrRead : 0) |
       ((permissions & kMayWrite) != 0 ? modify : 0) |
       ((permissions & (is_directory ? kMaySearch : kMayExecute)) != 0 ? search : 0);
-  compound.reply(
-      nfs::AccessResult{args.access & (nfs::kAccessRead | modify | search), args.access & allowed});
+  compound.reply(nfs::AccessResult{args.access & supported, args.access & supported & allowed});
   return Status::kOk;
 }
 

@@ -7,7 +7,7 @@
 namespace rangefs {
 
 /// The attributes of `file` that are both in `mask` and readable.
-nfs::Attributes get_attributes(ServerState& server, const FileMetadata& file,
+nfs::Attributes get_attributes(const Compound& compound, const FileMetadata& file,
                                const nfs::Bitmap& mask);
 
 /// Fails with kInval if `mask` names a write-only attribute.
@@ -17,6 +17,6 @@ Status check_readable(const nfs::Bitmap& mask);
 bool is_referral_request(const nfs::Bitmap& mask);
 
 NfsResult<RequestedUpdate> decode_update(const StoreReader& store,
-                                         const nfs::EncodedAttributes& encoded);
+                                         const nfs::EncodedAttributes& encoded, uint32_t owner_uid);
 
 }  // namespace rangefs

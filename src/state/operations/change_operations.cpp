@@ -1,6 +1,7 @@
-// LIST_CHANGED_FILES, ACKNOWLEDGE_CHANGES and WATCH_DATA (docs/protocol.md). None of them waits.
+// LIST_CHANGED_FILES, ACKNOWLEDGE_CHANGES and WATCH_DATA (docs/protocol.md).
 
 #include "state/operations/operations.h"
+#include "state/recovery/bounds_updates.h"
 #include "state/session/change_reports.h"
 
 namespace rangefs {
@@ -23,6 +24,7 @@ Status execute_operation(Compound& compound, const nfs::WatchDataArgs& /*args*/)
   Holder* holder = file->find_holder(compound.get_client());
   if (holder == nullptr) return Status::kBadStateid;
   holder->is_watching = holder->is_watching_size = true;
+  bound_page_cache(compound, *file, *holder);
   return Status::kOk;
 }
 

@@ -3,10 +3,12 @@
 #include "state/access/access_events.h"
 #include "state/access/authorization.h"
 #include "state/arbitration/access_review.h"
+#include "state/arbitration/holders.h"
+#include "state/delegation/witnessed_opens.h"
 #include "state/linux_compat/kernel_client_guard.h"
 #include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
-#include "state/operations/operations.h"
+#include "state/operations/snapshot_operations.h"
 #include "state/session/change_reports.h"
 
 namespace rangefs {
@@ -41,6 +43,9 @@ Status decode_and_execute(Compound& compound, XdrReader& reader, bool needs_file
   if (needs_file && compound.current.file_id == 0) return Status::kNoFileHandle;
   if (needs_file && compound.current.is_referral) return Status::kMoved;
   const bool uses_file = needs_file || (Args::kOp == Op::kGetAttr && compound.current.file_id != 0);
+  if (uses_file && is_snapshot_operation(compound, Args::kOp, get_entry_name(args))) {
+    return finish_snapshot_operation(compound, Args::kOp, execute_in_snapshot(compound, args));
+  }
   Status status =
       uses_file && !compound.has_full_access ? authorize_operation(compound, args) : Status::kOk;
   const FileId directory_id =
@@ -69,11 +74,12 @@ bool is_legal(Op op, uint32_t minor_version) {
 /// RFC 8881 sections 18.34.3 and 18.46.3.
 Status check_position(const Compound& compound, Op op) {
   if (compound.operation_index > 0) {
-    if (op == Op::kSequence) return Status::kSequencePos;
+    if (op == Op::kSequence || op == Op::kResumeSession) return Status::kSequencePos;
     return op == Op::kBindConnToSession ? Status::kNotOnlyOp : Status::kOk;
   }
   switch (op) {
     case Op::kSequence:
+    case Op::kResumeSession:
       return Status::kOk;
     case Op::kExchangeId:
     case Op::kCreateSession:
@@ -148,6 +154,7 @@ Status execute_next_operation(Compound& compound) {
     reply.truncate(result_offset);
     return status;
   }
+  if (status == Status::kDQuot && revoke_orphan_holders(*compound.context)) status = Status::kDelay;
   status = KernelClientGuard{compound}.finish_operation(status);
   if (status == Status::kOk) status = check_reply_size(compound);
   if (status != Status::kOk) {
@@ -179,9 +186,12 @@ bool suspend_compound(Compound& compound) {
   return compound.run_state.compare_exchange_strong(expected, RunState::kSuspended);
 }
 
-void send_reply(ServerState& server, Connection& connection, XdrWriter& reply) {
-  if (!server.may_reply()) return connection.close_connection();
-  connection.send_record(finish_record(reply));
+void send_reply(ServerState& server, Compound& compound) {
+  Connection& connection = *compound.connection;
+  if (server.may_reply()) return connection.send_record(finish_record(compound.reply));
+  // A caller without a session is searching for the primary, and must not wait here.
+  if (!compound.session) return connection.close_connection();
+  connection.hold_record(finish_record(compound.reply));
 }
 
 void complete_compound(EventContext& context, Compound& compound) {
@@ -192,18 +202,21 @@ void complete_compound(EventContext& context, Compound& compound) {
     context.server.reserved_bytes -= compound.reserved_bytes;
   }
   end_recall_wait(compound);
-  send_reply(context.server, *compound.connection, compound.reply);
+  send_reply(context.server, compound);
 }
 
 void finish_compound(EventContext& context, const std::shared_ptr<Compound>& compound) {
   compound->context = &context;  // An acknowledgement resumes it in a later event.
   ServerState& server = context.server;
+  const auto make_resumption = [&] {
+    return [compound](EventContext& later) { finish_compound(later, compound); };
+  };
   while (!compound->triggered_watches.empty()) {
     const TriggeredWatch watch = std::move(compound->triggered_watches.back());
     compound->triggered_watches.pop_back();
-    const auto resume = [compound](EventContext& later) { finish_compound(later, compound); };
-    if (defer_until_acknowledged(context, watch, resume)) return;
+    if (defer_until_acknowledged(context, watch, make_resumption())) return;
   }
+  if (compound->pending_entry && defer_until_witnessed(*compound, make_resumption())) return;
   // A request without a slot grants nothing, and nothing would bound how many of them wait.
   if (compound->session) compound->require_durable(server.barrier_position);
   if (compound->required_position <= server.store.get_durable_position()) {
@@ -266,14 +279,14 @@ void handle_call(EventContext& context, const std::shared_ptr<Connection>& conne
   XdrWriter& reply = compound->reply;
   begin_record(reply, xid, MessageType::kReply);
   reply(reply_header);
-  if (!is_compound || !reply_header.is_success()) return send_reply(server, *connection, reply);
+  if (!is_compound || !reply_header.is_success()) return send_reply(server, *compound);
 
   server.statistics.add(&ServerStatistics::compounds);
   Status status = is_valid_utf8(header.tag) ? Status::kOk : Status::kInval;
   if (header.minor_version != 1 && header.minor_version != 2) status = Status::kMinorVersMismatch;
   compound->results_offset = reply.get_size();
   reply(nfs::CompoundReplyHeader{.status = status, .tag = header.tag});
-  if (status != Status::kOk) return send_reply(server, *connection, reply);
+  if (status != Status::kOk) return send_reply(server, *compound);
 
   compound->result_count_offset = reply.get_size() - 4;
   compound->arrival_time = context.now;

@@ -18,7 +18,8 @@ using nfs::DelegationType;
 bool is_return_from_before_restart(const Client& client, const FileState& file,
                                    const nfs::Stateid& stateid) {
   return file.is_delegated_to(client) && file.delegations.get_writer()->is_reclaimed &&
-         client.is_reclaim_complete && !client.is_write_through && get_file_id(stateid) == file.id;
+         client.is_reclaim_complete && !client.is_rangefs_library &&
+         get_file_id(stateid) == file.id;
 }
 
 }  // namespace
@@ -38,7 +39,7 @@ Status execute_operation(Compound& compound, const nfs::WantDelegationArgs& args
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(metadata, compound.get_store().get_metadata(file->id));
   if (is_reclaim) {
-    RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, access));
+    RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, access, ReclaimBounds{}));
     if (type != DelegationType::kWrite && type != DelegationType::kRead) return Status::kReclaimBad;
     if (file->delegations.get_writer() != nullptr && !file->is_delegated_to(client))
       return Status::kReclaimConflict;

@@ -5,15 +5,13 @@
 #include "state/model/filehandles.h"
 #include "state/mutation/name_mutations.h"
 #include "state/operations/attributes.h"
+#include "state/operations/directory_page.h"
 #include "state/operations/operations.h"
 
 namespace rangefs {
 namespace {
 
 constexpr size_t kMaxSymlinkSize = 4095;
-/// The smallest encoded directory entry with attributes, and the most entries in one reply.
-constexpr size_t kMinEntrySize = 28;
-constexpr size_t kMaxEntryCount = 512;
 
 /// `directory` must have been read under the namespace mutex. A concurrent SETATTR can still come
 /// in between, so the change is not reported as atomic.
@@ -71,13 +69,14 @@ Status execute_operation(Compound& compound, const nfs::CreateArgs& args) {
     if (args.symlink_target.size() > kMaxSymlinkSize) return Status::kNameTooLong;
   }
   const StoreReader& store = compound.get_store();
-  RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, args.attributes));
+  RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, args.attributes, compound.caller.uid));
   if (requested.update.size) return Status::kInval;
   const NewFile file{.type = nfs::convert_file_type<FileType>(args.type),
                      .metadata = requested.update,
                      .symlink_target = args.symlink_target,
                      .device_major = args.device.major_number,
-                     .device_minor = args.device.minor_number};
+                     .device_minor = args.device.minor_number,
+                     .umask = requested.umask};
 
   const std::scoped_lock lock{compound.get_server().namespace_mutex};
   RANGEFS_ASSIGN_OR_RETURN(directory,
@@ -150,30 +149,17 @@ Status execute_operation(Compound& compound, const nfs::RenameArgs& args) {
 }
 
 Status execute_operation(Compound& compound, const nfs::ReadDirArgs& args) {
-  if (compound.current.type != FileType::kDirectory) return Status::kNotDir;
-  if (args.cookie == 1 || args.cookie == 2) return Status::kBadCookie;
-  RANGEFS_RETURN_IF_ERROR(check_readable(args.mask));
+  RANGEFS_ASSIGN_OR_RETURN(page, plan_directory_page(compound, args));
   const StoreReader& store = compound.get_store();
   RANGEFS_ASSIGN_OR_RETURN(directory, store.get_metadata(compound.current.file_id));
   RANGEFS_RETURN_IF_ERROR(
       Authorizer::check_access(compound.caller, get_security(directory), kMayRead));
-  // Attributes include filehandles, which only search permission may reveal.
   const Status search_status =
       compound.get_server().authorizer.check_search(compound.caller, directory);
   if (search_status == Status::kDelay) return search_status;
-  const bool may_search = search_status == Status::kOk;
-  const nfs::Bitmap mask = may_search
-                               ? args.mask
-                               : args.mask & nfs::Bitmap{nfs::Attr::kType, nfs::Attr::kFileid,
-                                                         nfs::Attr::kMountedOnFileid};
-
-  const size_t max_size = std::min<size_t>(args.max_size, compound.get_reply_space());
-  if (!try_reserve_memory(compound, max_size)) return Status::kDelay;
-  const size_t max_count =
-      std::min(max_size / (kMinEntrySize + 4 * mask.bits.count()) + 1, kMaxEntryCount);
+  if (search_status != Status::kOk) page.mask = restrict_to_listing(page.mask);
   RANGEFS_ASSIGN_OR_RETURN(
-      entries, list_visible_entries(compound, directory.file_id, args.cookie, max_count));
-  bool is_complete = entries.size() < max_count;
+      entries, list_visible_entries(compound, directory.file_id, args.cookie, page.max_count));
   std::vector<FileMetadata> files;
   std::vector<const StoredEntry*> listed_entries;
   for (const StoredEntry& entry : entries) {
@@ -187,30 +173,12 @@ Status execute_operation(Compound& compound, const nfs::ReadDirArgs& args) {
     RANGEFS_RETURN_IF_ERROR(check_not_withheld(compound.get_server(), directory, files.back()));
     listed_entries.push_back(&entry);
   }
-  RANGEFS_RETURN_IF_ERROR(query_delegation_holders(compound, mask, files));
-
-  XdrWriter& reply = compound.reply;
-  const size_t end_offset = reply.get_size() + max_size;
-  const Status overflow_status = max_size < args.max_size ? Status::kRepTooBig : Status::kTooSmall;
-  reply(nfs::Verifier{});
-  if (reply.get_size() + 8 > end_offset) return overflow_status;
-  for (size_t index = 0; index < files.size(); ++index) {
-    const nfs::Attributes attributes = get_attributes(compound.get_server(), files[index], mask);
-    if (attributes.rdattr_error != Status::kOk && mask.has_any() &&
-        !mask.has(nfs::Attr::kRdattrError)) {
-      return attributes.rdattr_error;
-    }
-    const size_t entry_offset = reply.get_size();
-    reply(true, listed_entries[index]->cookie, listed_entries[index]->name, attributes);
-    if (reply.get_size() + 8 > end_offset) {
-      if (index == 0) return overflow_status;
-      reply.truncate(entry_offset);
-      is_complete = false;
-      break;
-    }
-  }
-  reply(false, is_complete);
-  return Status::kOk;
+  RANGEFS_RETURN_IF_ERROR(query_delegation_holders(compound, page.mask, files));
+  return reply_directory_page(
+      compound, page, files.size(), entries.size() < page.max_count, [&](size_t index) {
+        return ListedEntry{listed_entries[index]->cookie, listed_entries[index]->name,
+                           get_attributes(compound, files[index], page.mask)};
+      });
 }
 
 Status execute_operation(Compound& compound, const nfs::ReadLinkArgs& /*args*/) {

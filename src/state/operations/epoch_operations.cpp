@@ -1,6 +1,7 @@
-// CHECK_EPOCH (docs/protocol.md).
+// CHECK_EPOCH and REPORT_WITNESSED (docs/protocol.md).
 
 #include "state/operations/operations.h"
+#include "state/recovery/witness_recovery.h"
 
 namespace rangefs {
 
@@ -18,6 +19,10 @@ Status execute_operation(Compound& compound, const nfs::CheckEpochArgs& args) {
   compound.reply(result);
   compound.get_client().receives_durable_position = true;
   return Status::kOk;
+}
+
+Status execute_operation(Compound& compound, const nfs::ReportWitnessedArgs& args) {
+  return restore_witnessed_entries(compound, args.entries);
 }
 
 }  // namespace rangefs

@@ -36,6 +36,10 @@ Status execute_operation(Compound& compound, const nfs::PutRootFhArgs& /*args*/)
 }
 
 Status execute_operation(Compound& compound, const nfs::PutFhArgs& args) {
+  if (const auto location = decode_snapshot_filehandle(compound.get_server(), args.filehandle)) {
+    set_current_file(compound, *location);
+    return Status::kOk;
+  }
   RANGEFS_ASSIGN_OR_RETURN(handle, decode_filehandle(compound.get_server(), args.filehandle));
   if (const LockedFile state = compound.get_server().files.lock_file_if_present(handle.file_id)) {
     // A file with holders is a regular file that exists, and the next operation needs its state in
@@ -57,8 +61,10 @@ Status execute_operation(Compound& compound, const nfs::PutFhArgs& args) {
 }
 
 Status execute_operation(Compound& compound, const nfs::GetFhArgs& /*args*/) {
-  compound.reply(encode_filehandle(compound.get_server(), compound.current.file_id,
-                                   compound.current.generation));
+  const CurrentFile& file = compound.current;
+  compound.reply(file.snapshot
+                     ? encode_filehandle(compound.get_server(), *file.snapshot)
+                     : encode_filehandle(compound.get_server(), file.file_id, file.generation));
   return Status::kOk;
 }
 

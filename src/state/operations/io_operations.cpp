@@ -17,14 +17,6 @@ namespace {
 /// How long other clients' appends wait for the next part of one.
 constexpr Duration kAppendPartTimeout = std::chrono::seconds{5};
 
-/// Whether a READ must not return a write that a crash could still undo.
-bool needs_durable_data(const Compound& compound, const FileState& file) {
-  // The server with the lock releases a dead writer's lock without waiting for this server's log.
-  if (file.has_remotely_guarded_write) return true;
-  // A write past the end recalls no range, and no list of changes would remove it from the cache.
-  return file.delegations.find_kind(compound.get_client()) == DelegationKind::kRanges;
-}
-
 /// Appends a WriteResult to the reply.
 Status write_data(Compound& compound, FileState& file, const FileMetadata& metadata,
                   const nfs::WriteArgs& args) {
@@ -33,7 +25,7 @@ Status write_data(Compound& compound, FileState& file, const FileMetadata& metad
   RANGEFS_RETURN_IF_ERROR(apply_mutation(mutation));
   const nfs::WriteResult result = mutation.get_result();
   compound.reply(result);
-  compound.add_statistic(&ServerStatistics::written_bytes, result.count);
+  compound.record_write(result.count);
   return Status::kOk;
 }
 
@@ -54,26 +46,20 @@ Status execute_operation(Compound& compound, const nfs::ReadArgs& args) {
       {args.count, kMaxIoSize, metadata.size - std::min(args.offset, metadata.size)});
   if (count > compound.get_reply_space()) return Status::kRepTooBig;
   if (!try_reserve_memory(compound, count)) return Status::kDelay;
-  ReadOutcome outcome{.is_end_of_file = args.offset >= metadata.size};
-  if (count > 0) {
-    const auto result = store.read_file(file->id, args.offset, {reply.extend(count), count});
-    if (!result && result.error() == StoreError::kWouldBlock) {
-      store.prefetch_range(file->id, args.offset, count, make_wake_callback(compound));
-      return kSuspended;
-    }
-    if (!result) return convert_error(result.error());
-    outcome = *result;
-    forget_extents(compound, *file, {args.offset, args.offset + outcome.byte_count});
+  const auto result = store.read_file(file->id, args.offset, {reply.extend(count), count});
+  if (!result && result.error() == StoreError::kWouldBlock) {
+    store.prefetch_range(file->id, args.offset, count, make_wake_callback(compound));
+    return kSuspended;
   }
-  if (needs_durable_data(compound, *file)) {
-    compound.require_durable(std::min(metadata.change, store.get_last_position()));
-  }
+  RANGEFS_ASSIGN_OR_RETURN(outcome, convert_result(result));
+  if (count > 0) erase_extents(compound, *file, {args.offset, args.offset + outcome.byte_count});
+  compound.require_durable(get_read_dependency(compound, *file, outcome.position));
   reply.truncate(header_offset + 8 + outcome.byte_count);
   const size_t padding_size = get_padded_size(outcome.byte_count) - outcome.byte_count;
   std::fill_n(reply.extend(padding_size), padding_size, 0);
   reply.set_word(header_offset, outcome.is_end_of_file ? 1 : 0);
   reply.set_word(header_offset + 4, outcome.byte_count);
-  compound.add_statistic(&ServerStatistics::read_bytes, outcome.byte_count);
+  compound.record_read(outcome.byte_count);
   return Status::kOk;
 }
 
@@ -101,7 +87,8 @@ Status execute_operation(Compound& compound, const nfs::AppendPartArgs& args) {
   }
   if (args.expected_size.value_or(metadata.size) != metadata.size) {
     // In the grace period, the size can lack writes that have yet to be resent.
-    RANGEFS_RETURN_IF_ERROR(wait_for_grace_and_recall(compound, *file, FileUse::kRead, range));
+    RANGEFS_RETURN_IF_ERROR(wait_for_grace_and_recall(compound, *file, FileUse::kRead, range,
+                                                      {GraceUse::Kind::kRead, range, true}));
     return Status::kNotSame;
   }
   set_append_offset(compound, metadata.size);
@@ -122,7 +109,8 @@ Status execute_operation(Compound& compound, const nfs::BeginResendArgs& args) {
   if (std::max(modify_time.nanoseconds, change_time.nanoseconds) >= std::nano::den) {
     return Status::kInval;
   }
-  RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, nfs::kShareWrite));
+  RANGEFS_RETURN_IF_ERROR(
+      authorize_reclaim(compound, nfs::kShareWrite, ReclaimBounds::make_empty()));
   StoreReader& store = compound.get_store();
   if (store.has_ancestor(change)) {
     compound.require_durable(store.get_last_position());

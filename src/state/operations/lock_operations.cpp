@@ -11,6 +11,7 @@
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
 #include "state/operations/operations.h"
+#include "state/recovery/bounds_updates.h"
 #include "state/recovery/grace.h"
 #include "state/recovery/restore_marks.h"
 #include "state/session/sessions.h"
@@ -166,6 +167,9 @@ Status release_range(Compound& compound, const nfs::Stateid& stateid, LockRange 
     reply_stateid(compound, state.lock->version);
   }
   if (file->stale_pages) record_lock_request(compound, *file, state.lock->owner_id, false);
+  server.lock_paces.record_unlock(compound.get_client().serial, state.lock->owner_name,
+                                  compound.context->now);
+  trim_bounds_after_release(server, *file, *state.holder);
   if (!file->lock_waiters.empty()) {
     wake_lock_waiters(*compound.context, *file, range, find_remaining_reader(*file, range));
   }
@@ -193,21 +197,30 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
           : nfs::kShareWrite;
   if ((state.open->access & required_access) == 0) return Status::kOpenMode;
 
-  if (args.is_reclaim) {
-    RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, required_access));
-  } else {
-    if (!client.is_reclaim_complete && !is_delegated_use(*file, client, get_lock_use(lock)))
-      return Status::kGrace;
-    RANGEFS_RETURN_IF_ERROR(
-        wait_for_grace_and_recall(compound, *file, get_lock_use(lock), lock.range));
-  }
-
   const bool is_new_owner = state.lock == nullptr;
   const std::string_view owner = is_new_owner ? args.locker.owner.name : state.lock->owner_name;
   lock.owner = is_new_owner ? find_owner_id(*file, client, owner) : state.lock->owner_id;
+  bool is_in_bounds = args.is_reclaim;
+  const auto bound_request = [&] {
+    if (std::exchange(is_in_bounds, true)) return;
+    bound_lock_request(compound, *file, *state.holder, owner, lock.range);
+  };
+  if (args.is_reclaim) {
+    RANGEFS_RETURN_IF_ERROR(
+        authorize_reclaim(compound, required_access, ReclaimBounds::make_for_lock(lock.range)));
+  } else {
+    const FileUse use = get_lock_use(lock);
+    if (!client.is_reclaim_complete && !is_delegated_use(*file, client, use)) return Status::kGrace;
+    RANGEFS_RETURN_IF_ERROR(
+        wait_for_grace(compound, *file, use, lock.range, {GraceUse::Kind::kLock, lock.range}));
+    // The bounds become durable during the wait. A poll that is about to be denied logs nothing.
+    if (args.type >= LockType::kBlockingRead || !file->locks.find_conflict(lock)) bound_request();
+    RANGEFS_RETURN_IF_ERROR(wait_for_recall(compound, *file, use, lock.range));
+  }
+
   RANGEFS_RETURN_IF_ERROR(check_lock_limits(compound, *file, args, lock));
   if (!args.is_reclaim && !is_delegated_use(*file, client, get_lock_use(lock))) {
-    RANGEFS_RETURN_IF_ERROR(KernelClientGuard{compound}.check_lock(*file, owner, lock.range));
+    RANGEFS_RETURN_IF_ERROR(KernelClientGuard{compound}.check_lock(*file, owner, lock));
   }
   const LockRequest request{owner, lock};
   RANGEFS_RETURN_IF_ERROR(arbitrate_lock(compound, *file, args, request));
@@ -216,6 +229,8 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
     return Status::kIo;
   }
 
+  bound_request();
+  require_durable_bounds(compound, *state.holder);
   if (!is_new_owner) state.lock->version.increment_seqid();
   const LockState& lock_state =
       is_new_owner ? update_lock_state(*file, *state.holder, *state.open, owner, lock.owner)
@@ -252,8 +267,8 @@ Status execute_operation(Compound& compound, const nfs::LockTArgs& args) {
       !compound.caller.is_owner_of(metadata)) {
     return Status::kAccess;
   }
-  RANGEFS_RETURN_IF_ERROR(
-      wait_for_grace_and_recall(compound, *file, get_lock_use(lock), lock.range));
+  RANGEFS_RETURN_IF_ERROR(wait_for_grace_and_recall(compound, *file, get_lock_use(lock), lock.range,
+                                                    {GraceUse::Kind::kLock, lock.range}));
   lock.owner = find_owner_id(*file, client, args.owner.name);
   const auto conflict = find_live_conflict(*compound.context, *file, client, lock);
   return conflict ? reply_denied(compound, *file, *conflict) : Status::kOk;

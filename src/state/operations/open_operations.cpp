@@ -12,6 +12,7 @@
 #include "state/mutation/name_mutations.h"
 #include "state/operations/attributes.h"
 #include "state/operations/operations.h"
+#include "state/recovery/bounds_updates.h"
 #include "state/recovery/grace.h"
 #include "state/session/state_limits.h"
 
@@ -40,9 +41,10 @@ uint64_t get_create_verifier(const Compound& compound, const nfs::CreateHow& cre
 NfsResult<OpenTarget> create_or_find_file(Compound& compound, const FileMetadata& directory,
                                           std::string_view name, const nfs::CreateHow& create) {
   const StoreReader& store = compound.get_store();
-  RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, create.attributes));
+  RANGEFS_ASSIGN_OR_RETURN(requested, decode_update(store, create.attributes, compound.caller.uid));
   const NewFile new_file{.metadata = requested.update,
-                         .create_verifier = get_create_verifier(compound, create)};
+                         .create_verifier = get_create_verifier(compound, create),
+                         .umask = requested.umask};
   const std::scoped_lock lock{compound.get_server().namespace_mutex};
   const auto existing = lookup_child(compound, directory.file_id, name);
   if (existing) {
@@ -127,7 +129,8 @@ Status admit_claim(Compound& compound, FileState& file, const FileMetadata& meta
   }
   if (args.claim.type == ClaimType::kPrevious) {
     const bool is_delegated = args.claim.previous_delegation == nfs::DelegationType::kWrite;
-    RANGEFS_RETURN_IF_ERROR(authorize_open_reclaim(compound, file, access, is_delegated));
+    RANGEFS_RETURN_IF_ERROR(authorize_open_reclaim(compound, file, access, args.share_deny,
+                                                   args.claim.previous_delegation));
     if (is_delegated && file.delegations.get_writer() != nullptr && !file.is_delegated_to(client)) {
       return Status::kReclaimConflict;
     }
@@ -151,7 +154,9 @@ Status admit_claim(Compound& compound, FileState& file, const FileMetadata& meta
                                     !file.delegations.find_conflicts(client, use, {}).empty())) {
     return Status::kDelay;
   }
-  Status status = wait_for_grace_and_recall(compound, file, use);
+  const bool is_plain = args.share_deny == 0 && !target.must_truncate;
+  Status status = wait_for_grace_and_recall(
+      compound, file, use, {}, {is_plain ? GraceUse::Kind::kOpen : GraceUse::Kind::kOther});
   if (status == Status::kOk && target.must_truncate) {
     status = wait_for_record_leases(compound, file, {});
   }
@@ -219,7 +224,15 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
     result.attributes_set = args.create->attributes.mask;
   }
 
-  RANGEFS_ASSIGN_OR_RETURN(holder, acquire_holder(compound, file, opened, access));
+  const bool may_use_witness = !is_transfer && !target.is_created && args.share_deny == 0;
+  // A new file's delegation would otherwise widen the record after its sync has started.
+  const uint32_t recorded_access =
+      target.is_created && access == nfs::kShareWrite &&
+              (args.share_access & nfs::kWantMask) == nfs::kWantWriteDelegation
+          ? nfs::kShareBoth
+          : access;
+  RANGEFS_ASSIGN_OR_RETURN(
+      holder, acquire_holder(compound, file, opened, recorded_access, may_use_witness));
   const StateVersion version = update_open_state(compound, file, *holder, args, serial);
   result.stateid = encode_stateid(file.id, version);
   if (!is_transfer) {
@@ -241,6 +254,7 @@ Status open_file(Compound& compound, FileState& file, const FileMetadata& metada
       !acquire_holder(compound, file, opened, nfs::kShareBoth)) {
     return Status::kExpired;
   }
+  bound_open(compound, file, *holder, args.share_deny);
   set_current_file(compound, opened);
   compound.current.stateid = result.stateid;
   compound.reply(result);
@@ -292,6 +306,9 @@ Status execute_operation(Compound& compound, const nfs::CloseArgs& args) {
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(state, find_open_state(compound, *file, args.stateid));
   drop_open_state(*compound.context, *file, *state.holder, state.open->version.serial);
+  if (!state.holder->opens.empty()) {
+    trim_bounds_after_release(compound.get_server(), *file, *state.holder);
+  }
   release_holder_if_unused(*compound.context, *file, *state.holder);
   compound.current.stateid = nfs::kInvalidStateid;
   compound.reply(nfs::kInvalidStateid);

@@ -8,7 +8,9 @@
 #include "wire/admin_types.h"
 #include "wire/call_types.h"
 #include "wire/change_types.h"
+#include "wire/copy_types.h"
 #include "wire/directory_lease_types.h"
+#include "wire/entry_lease_types.h"
 #include "wire/epoch_types.h"
 #include "wire/extensions.h"
 #include "wire/handoff_types.h"
@@ -18,6 +20,8 @@
 #include "wire/range_types.h"
 #include "wire/sparse_types.h"
 #include "wire/volume_types.h"
+#include "wire/witness_types.h"
+#include "wire/xattr_types.h"
 
 namespace rangefs {
 
@@ -40,6 +44,7 @@ namespace rangefs {
   X(CancelCallArgs)                        \
   X(SetCallAgeArgs)                        \
   X(CheckEpochArgs)                        \
+  X(ReportWitnessedArgs)                   \
   X(FindCallArgs)                          \
   X(SetNameFlagsArgs)                      \
   X(ExpectDirectoryArgs)                   \
@@ -48,6 +53,7 @@ namespace rangefs {
   X(ListReferralsArgs)                     \
   X(DescribeNamespaceArgs)                 \
   X(SequenceArgs)                          \
+  X(ResumeSessionArgs)                     \
   X(BackchannelCtlArgs)                    \
   X(ReclaimCompleteArgs)                   \
   X(TestStateidArgs)                       \
@@ -60,6 +66,7 @@ namespace rangefs {
 #define RANGEFS_OPERATIONS_ON_FILE(X) \
   X(GetFhArgs)                        \
   X(CacheDirectoryArgs)               \
+  X(LeaseEntriesArgs)                 \
   X(SaveFhArgs)                       \
   X(LookupArgs)                       \
   X(LookupPArgs)                      \
@@ -67,6 +74,10 @@ namespace rangefs {
   X(SecInfoNoNameArgs)                \
   X(AccessArgs)                       \
   X(SetAttrArgs)                      \
+  X(GetXattrArgs)                     \
+  X(SetXattrArgs)                     \
+  X(ListXattrsArgs)                   \
+  X(RemoveXattrArgs)                  \
   X(VerifyArgs)                       \
   X(NVerifyArgs)                      \
   X(ReadDirArgs)                      \
@@ -94,6 +105,7 @@ namespace rangefs {
   X(ListBlockersArgs)                 \
   X(AllocateArgs)                     \
   X(DeallocateArgs)                   \
+  X(CopyArgs)                         \
   X(SeekArgs)                         \
   X(ReadArgs)                         \
   X(WindowGetArgs)                    \

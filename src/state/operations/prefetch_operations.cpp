@@ -1,5 +1,6 @@
 // WINDOW_GET and LEASE_RECORD (docs/delegations.md).
 
+#include "state/arbitration/io_access.h"
 #include "state/arbitration/record_leases.h"
 #include "state/delegation/lock_transfer.h"
 #include "state/delegation/range_grants.h"
@@ -14,9 +15,8 @@ std::string read_leased_record(Compound& compound, FileState& file, LockRange ra
   StoreReader& store = compound.get_store();
   const auto state =
       find_state(compound, file, resolve_current_stateid(compound, nfs::kCurrentStateid));
-  // A READ of such a file waits until its data is durable.
   if (!state || state->lock == nullptr || (state->open->access & nfs::kShareRead) == 0 ||
-      file.has_remotely_guarded_write || range.last >= Store::kMaxFileSize) {
+      range.last >= Store::kMaxFileSize) {
     return {};
   }
   std::string data(range.get_length(), '\0');
@@ -25,10 +25,11 @@ std::string read_leased_record(Compound& compound, FileState& file, LockRange ra
     store.prefetch_range(file.id, range.first, data.size(), [] {});
   }
   if (!outcome || outcome->byte_count < data.size() ||
+      get_read_dependency(compound, file, outcome->position) > store.get_durable_position() ||
       !try_lease_record(compound.get_server(), file, state->lock->owner_id, range)) {
     return {};
   }
-  compound.add_statistic(&ServerStatistics::read_bytes, std::ssize(data));
+  compound.record_read(data.size());
   return data;
 }
 

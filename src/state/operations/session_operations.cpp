@@ -2,6 +2,7 @@
 
 #include "state/access/former_user.h"
 #include "state/arbitration/access_review.h"
+#include "state/linux_compat/host_drains.h"
 #include "state/linux_compat/lock_users.h"
 #include "state/operations/operations.h"
 #include "state/recovery/call_records.h"
@@ -17,6 +18,28 @@ namespace {
 /// Below these sizes a channel cannot carry a SEQUENCE.
 constexpr uint32_t kMinRequestSize = 88;
 constexpr uint32_t kMinResponseSize = 80;
+
+/// The client is not registered yet.
+std::shared_ptr<Client> make_client(Compound& compound, const nfs::ExchangeIdArgs& args) {
+  const ServerState& server = compound.get_server();
+  auto client = std::make_shared<Client>();
+  client->name = {.owner = std::string{args.owner},
+                  .host = std::string{compound.machine_name},
+                  .address = compound.connection->peer_address};
+  client->name.client_id = server.generate_random<nfs::ClientId>();
+  client->verifier = args.verifier;
+  client->principal = compound.get_principal();
+  constexpr size_t kMaxImplementationSize = 32;
+  if (args.implementation) {
+    client->implementation = args.implementation->name.substr(0, kMaxImplementationSize);
+  }
+  client->is_rangefs_library = client->implementation.starts_with(nfs::kImplementationName);
+  client->is_linux = args.owner.starts_with("Linux NFS") ||
+                     (args.implementation && args.implementation->domain == "kernel.org");
+  // A random start keeps the stateids of an earlier client ID from naming this one's state.
+  client->next_stateid_serial = server.generate_random<uint64_t>() >> 17;
+  return client;
+}
 
 // The functions below require the registry mutex.
 
@@ -41,20 +64,14 @@ bool is_fenced(Client& client) {
   return client.is_fenced;
 }
 
-std::shared_ptr<Client> create_client(Compound& compound, const nfs::ExchangeIdArgs& args) {
+void register_client(Compound& compound, const std::shared_ptr<Client>& client,
+                     const std::string& host_key) {
   ServerState& server = compound.get_server();
-  auto client = std::make_shared<Client>();
-  client->name = {.owner = std::string{args.owner},
-                  .host = std::string{compound.machine_name},
-                  .address = compound.connection->peer_address};
-  do {
+  while (client->name.client_id == 0 ||
+         !server.clients.emplace(client->name.client_id, client).second) {
     client->name.client_id = server.generate_random<nfs::ClientId>();
-  } while (client->name.client_id == 0 ||
-           !server.clients.emplace(client->name.client_id, client).second);
+  }
   client->serial = ++server.last_client_serial;
-  client->verifier = args.verifier;
-  client->principal = compound.get_principal();
-  const std::string host_key = make_host_key(*compound.connection);
   std::shared_ptr<HostUsage>& host_usage = server.host_usages[host_key];
   if (!host_usage) {
     host_usage = std::make_shared<HostUsage>();
@@ -62,22 +79,12 @@ std::shared_ptr<Client> create_client(Compound& compound, const nfs::ExchangeIdA
   }
   ++host_usage->client_count;
   client->host_usage = host_usage;
-  constexpr size_t kMaxImplementationSize = 32;
-  if (args.implementation) {
-    client->implementation = args.implementation->name.substr(0, kMaxImplementationSize);
-  }
-  client->is_write_through = client->implementation.starts_with(nfs::kImplementationName);
-  client->is_linux = args.owner.starts_with("Linux NFS") ||
-                     (args.implementation && args.implementation->domain == "kernel.org");
-  // A random start keeps the stateids of an earlier client ID from naming this one's state.
-  client->next_stateid_serial = server.generate_random<uint64_t>() >> 17;
   renew_lease(server, *client);
   start_lease_timer(server, client, client->lease_expiry);
   const std::scoped_lock lock{compound.connection->core_state.mutex};
   if (!compound.connection->core_state.is_disconnected) {
     set_latest_client(*compound.connection, client);
   }
-  return client;
 }
 
 /// Without a certificate, anybody can claim a client's owner and user. A new `verifier` counts as
@@ -110,14 +117,24 @@ bool must_await_expiry(Compound& compound, const std::string& owner,
 /// Fails if a client with `owner` has yet to return after the server's restart. With its `uid`, the
 /// caller may be that client with a new certificate, and Linux never retries NFS4ERR_CLID_INUSE.
 Status check_owner_reservation(const ServerState& server, std::string_view owner, uint32_t uid) {
-  const auto entry = server.absent_clients.lower_bound({std::string{owner}, Principal{}});
-  if (entry == server.absent_clients.end() || entry->first.first != owner) return Status::kOk;
-  return entry->first.second.uid == uid ? Status::kDelay : Status::kClidInUse;
+  const auto& absent = server.absent_clients;
+  if (absent.empty()) return Status::kOk;
+  Status status = Status::kOk;
+  const size_t bucket = absent.bucket({std::string{owner}, Principal{}});
+  for (auto entry = absent.begin(bucket); entry != absent.end(bucket); ++entry) {
+    const auto& [absent_owner, principal] = (*entry).first;
+    if (absent_owner != owner) continue;
+    if (principal.uid == uid) return Status::kDelay;
+    status = Status::kClidInUse;
+  }
+  return status;
 }
 
-/// The cases of RFC 8881 section 18.35.4.
+/// The cases of RFC 8881 section 18.35.4. Registers `new_client` if the call needs one.
 NfsResult<std::shared_ptr<Client>> select_client(Compound& compound,
-                                                 const nfs::ExchangeIdArgs& args) {
+                                                 const nfs::ExchangeIdArgs& args,
+                                                 const std::shared_ptr<Client>& new_client,
+                                                 const std::string& host_key) {
   ServerState& server = compound.get_server();
   const auto iterator = server.owners.find(args.owner);
   std::shared_ptr<Client> confirmed =
@@ -131,7 +148,7 @@ NfsResult<std::shared_ptr<Client>> select_client(Compound& compound,
     if (confirmed->verifier != args.verifier) return Failure{Status::kNotSame};
     return confirmed;
   }
-  if (must_await_expiry(compound, std::string{args.owner}, args.verifier)) {
+  if (must_await_expiry(compound, new_client->name.owner, args.verifier)) {
     return Failure{Status::kDelay};
   }
   if (is_same_principal) {
@@ -148,16 +165,17 @@ NfsResult<std::shared_ptr<Client>> select_client(Compound& compound,
   if (!server.absent_clients.contains({std::string{args.owner}, compound.get_principal()})) {
     const Status status = check_owner_reservation(server, args.owner, compound.principal_uid);
     if (!is_same_principal && status != Status::kOk) return Failure{status};
-    if (!reserve_client_entry(*compound.context, make_host_key(*compound.connection))) {
+    if (!reserve_client_entry(*compound.context, host_key)) {
       return Failure{Status::kDelay};
     }
   }
-  OwnerRecord& record = server.owners[std::string{args.owner}];
+  OwnerRecord& record = server.owners[new_client->name.owner];
   if (record.unconfirmed) {
     revoke_client(*compound.context, record.unconfirmed, RevocationReason::kClientRestarted);
   }
-  record.unconfirmed = create_client(compound, args);
-  return record.unconfirmed;
+  register_client(compound, new_client, host_key);
+  record.unconfirmed = new_client;
+  return new_client;
 }
 
 void confirm_client(EventContext& context, const std::shared_ptr<Client>& client) {
@@ -203,8 +221,10 @@ Status execute_operation(Compound& compound, const nfs::ExchangeIdArgs& args) {
     return Status::kInval;
   }
   ServerState& server = compound.get_server();
+  const std::shared_ptr<Client> new_client = make_client(compound, args);
+  const std::string host_key = make_host_key(*compound.connection);
   const std::scoped_lock lock{server.registry_mutex};
-  RANGEFS_ASSIGN_OR_RETURN(client, select_client(compound, args));
+  RANGEFS_ASSIGN_OR_RETURN(client, select_client(compound, args, new_client, host_key));
   compound.reply(nfs::ExchangeIdResult{
       .client_id = client->name.client_id,
       .sequence_id = client->create_sequence_id + 1,
@@ -219,7 +239,10 @@ Status execute_operation(Compound& compound, const nfs::ExchangeIdArgs& args) {
 Status execute_operation(Compound& compound, const nfs::CreateSessionArgs& args) {
   RANGEFS_RETURN_IF_ERROR(check_principal_claim(compound));
   ServerState& server = compound.get_server();
-  const std::scoped_lock registry_lock{server.registry_mutex};
+  const auto session = std::make_shared<Session>(Session{
+      .id = server.generate_random<nfs::SessionId>(), .minor_version = compound.minor_version});
+  set_callback_target(*session, args.callback_program, args.callback_security);
+  std::unique_lock registry_lock{server.registry_mutex};
   const auto client = find_client(compound, args.client_id);
   if (!client) return Status::kStaleClientid;
   if (!client->is_confirmed && client->principal != compound.get_principal()) {
@@ -251,23 +274,23 @@ Status execute_operation(Compound& compound, const nfs::CreateSessionArgs& args)
     if (unused == client->sessions.end()) return Status::kNoSpc;
     destroy_session(server, std::shared_ptr{*unused});
   }
-  const auto session =
-      std::make_shared<Session>(Session{.id = server.generate_random<nfs::SessionId>(),
-                                        .client = client,
-                                        .fore_channel = fore_channel,
-                                        .back_channel = back_channel,
-                                        .minor_version = compound.minor_version});
+  session->client = client;
+  session->fore_channel = fore_channel;
+  session->back_channel = back_channel;
   server.sessions.emplace(session->id, session);
   client->sessions.push_back(session);
+  record_host_session(server, client);
+  const uint32_t flags = args.flags & nfs::kSessionBindBackchannel;
+  const nfs::CreateSessionResult result{session->id, args.sequence_id, flags, fore_channel,
+                                        back_channel};
+  client->create_sequence_id = args.sequence_id;
+  client->cached_create_result = result;
+  registry_lock.unlock();
+
   server.statistics.add(&ServerStatistics::sessions);
   renew_lease(server, *client);
-  set_callback_target(*session, args.callback_program, args.callback_security);
-  const uint32_t flags = args.flags & nfs::kSessionBindBackchannel;
   if (flags != 0) bind_backchannel(compound, session);
-
-  client->create_sequence_id = args.sequence_id;
-  client->cached_create_result = {session->id, args.sequence_id, flags, fore_channel, back_channel};
-  compound.reply(*client->cached_create_result);
+  compound.reply(result);
   return Status::kOk;
 }
 
@@ -290,6 +313,7 @@ Status execute_operation(Compound& compound, const nfs::DestroyClientidArgs& arg
   if (has_state(*client)) return Status::kClientidBusy;
   erase_call_records(compound.get_server(), *client);
   record_unmount(compound, *client);
+  erase_host(compound.get_server(), *client);
   revoke_client(*compound.context, client, RevocationReason::kClientRestarted);
   // If a crash kept the client's record, its closed files would wait for it through the whole grace
   // period.
@@ -312,6 +336,7 @@ Status execute_operation(Compound& compound, const nfs::BindConnToSessionArgs& a
   if (direction < ChannelDirection::kFore || direction > ChannelDirection::kBoth) {
     return Status::kInval;
   }
+  record_host_session(compound.get_server(), session->client);
   if (direction != ChannelDirection::kFore) bind_backchannel(compound, session);
   compound.reply(nfs::BindConnToSessionResult{.session_id = session->id, .direction = direction});
   return Status::kOk;

@@ -67,6 +67,16 @@ void copy_cached_reply(Compound& compound, const Client& client, std::string_vie
   compound.operation_count = 0;
 }
 
+void record_activity(const Compound& compound) {
+  ServerState& server = compound.get_server();
+  const Compound::Transfer& transfer = compound.transfer;
+  const Duration latency = server.options.read_clock() - compound.arrival_time;
+  server.activity_sampler.record_request(
+      compound.get_client(), compound.caller.uid,
+      transfer.file_id != 0 ? transfer.file_id : compound.current.file_id,
+      {1, transfer.read_bytes, transfer.written_bytes, latency, latency});
+}
+
 }  // namespace
 
 Status execute_operation(Compound& compound, const nfs::SequenceArgs& args) {
@@ -117,7 +127,7 @@ Status execute_operation(Compound& compound, const nfs::SequenceArgs& args) {
     compound.add_statistic(&ServerStatistics::replays);
     if (!slot.cached_results.empty()) {
       copy_cached_reply(compound, client, slot.cached_results,
-                        status_flags | get_change_flags(client));
+                        status_flags | get_change_flags(server, client));
     }
     return Status::kOk;
   }
@@ -154,6 +164,7 @@ Status execute_operation(Compound& compound, const nfs::CancelCallArgs& args) {
 }
 
 void release_slot(Compound& compound) {
+  if (compound.get_server().activity_sampler.is_sampling()) record_activity(compound);
   Session& session = *compound.session;
   Client& client = *session.client;
   const std::string_view results = compound.reply.get_bytes().substr(compound.results_offset);
@@ -169,7 +180,8 @@ void release_slot(Compound& compound) {
     charge_reply_cache(session, get_reply_charge(slot) - previous_charge);
   }
   // Only now, because a parked lock is granted after the changes of the previous holder.
-  if (const uint32_t flags = get_change_flags(client) | append_durable_position(compound, client);
+  if (const uint32_t flags = get_change_flags(compound.get_server(), client) |
+                             append_durable_position(compound, client);
       flags != 0) {
     set_status_flags(compound, get_backchannel_flags(session) | flags);
   }

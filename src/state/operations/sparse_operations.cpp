@@ -34,6 +34,7 @@ Status execute_operation(Compound& compound, const nfs::SeekArgs& args) {
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
   RANGEFS_RETURN_IF_ERROR(admit_read(compound, *file, metadata, args.stateid));
+  compound.require_durable(get_read_dependency(compound, *file, metadata.change));
   if (args.offset >= metadata.size) return Status::kNxIo;
   RANGEFS_ASSIGN_OR_RETURN(data, store.find_data_range(file->id, args.offset));
   uint64_t offset = data.length == 0 ? metadata.size : data.offset;

@@ -9,6 +9,10 @@ namespace rangefs {
 Status execute_operation(Compound& compound, const nfs::TestStateidArgs& args) {
   compound.reply(static_cast<uint32_t>(args.stateids.size()));
   for (const nfs::Stateid& stateid : args.stateids) {
+    if (get_file_id(stateid) == kSnapshotFileId) {
+      compound.reply(Status::kOk);
+      continue;
+    }
     const LockedFile file = compound.get_server().files.lock_file_if_present(get_file_id(stateid));
     const auto state =
         file ? find_state(compound, *file, stateid) : tl::make_unexpected(Status::kBadStateid);
@@ -19,6 +23,7 @@ Status execute_operation(Compound& compound, const nfs::TestStateidArgs& args) {
 
 Status execute_operation(Compound& compound, const nfs::FreeStateidArgs& args) {
   const nfs::Stateid stateid = resolve_current_stateid(compound, args.stateid);
+  if (get_file_id(stateid) == kSnapshotFileId) return Status::kOk;
   const LockedFile file = compound.get_server().files.lock_file_if_present(get_file_id(stateid));
   if (!file) return Status::kBadStateid;
   RANGEFS_ASSIGN_OR_RETURN(state, find_state(compound, *file, stateid));

@@ -24,7 +24,7 @@ uint64_t compute_record_id(const Client& client, uint32_t slot_id) {
   return hash | kRecordIdFlag;
 }
 
-void note_slot(Client& client, uint32_t slot_id) {
+void record_slot(Client& client, uint32_t slot_id) {
   uint32_t count = client.recorded_slot_count.load(std::memory_order_relaxed);
   while (count <= slot_id &&
          !client.recorded_slot_count.compare_exchange_weak(count, slot_id + 1)) {
@@ -59,7 +59,7 @@ void expire_call_records(EventContext& context) {
 
 void tag_call(Compound& compound, uint64_t serial) {
   Client& client = compound.get_client();
-  note_slot(client, compound.call.slot_id);
+  record_slot(client, compound.call.slot_id);
   compound.call_record = {.record_id = compute_record_id(client, compound.call.slot_id),
                           .serial = serial,
                           .time_seconds = get_record_time_seconds(compound.get_server())};
@@ -78,7 +78,7 @@ Status reply_call_record(Compound& compound, const nfs::FindCallArgs& args) {
     compound.reply(nfs::FindCallResult{});
     return Status::kOk;
   }
-  note_slot(compound.get_client(), args.slot_id);
+  record_slot(compound.get_client(), args.slot_id);
   compound.require_durable(store.get_last_position());
   nfs::FindCallResult result{.is_found = true};
   std::string handle;

@@ -1,18 +1,24 @@
 #include "state/recovery/grace.h"
 
 #include "state/linux_compat/downgrade_records.h"
+#include "state/linux_compat/host_drains.h"
 #include "state/linux_compat/kernel_client_guard.h"
 #include "state/linux_compat/lock_users.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/linux_compat/stored_changes.h"
+#include "state/recovery/bounds_updates.h"
 #include "state/recovery/file_grace.h"
+#include "state/recovery/inherited_directory_leases.h"
 #include "state/recovery/last_paths.h"
 #include "state/recovery/resend_grace.h"
 #include "state/recovery/restore_marks.h"
 #include "state/recovery/wildcard_records.h"
+#include "state/recovery/witness_recovery.h"
+#include "state/session/change_leases.h"
 #include "state/session/client_record.h"
 #include "state/session/leases.h"
 #include "state/session/sessions.h"
+#include "state/session/witness_records.h"
 #include "storage/log_position.h"
 
 namespace rangefs {
@@ -74,12 +80,18 @@ void fence_if_reclaiming(ServerState& server, const std::shared_ptr<Client>& cli
 /// Fills `server.absent_clients`, puts their files in grace, and erases the other client records.
 /// Returns whether a record stands for unknown clients.
 bool load_absent_clients(ServerState& server) {
-  std::map<uint64_t, FileAccessMap> files;
+  std::map<uint64_t, FileRecordMap> files;
   for (const auto& [key, row] : server.store.list_rows<ClientFileRow>()) {
-    files[key.id].emplace(key.child_id, row.access);
-    add_grace_reference(server, *server.files.lock_file(key.child_id));
+    // The rows are in key order.
+    FileRecordMap& records = files.try_emplace(files.end(), key.id)->second;
+    const auto entry = records.try_emplace(records.end(), key.child_id, decode_file_record(row));
+    add_initial_grace_reference(server, key.child_id, entry->second.bounds);
   }
   auto wildcards = load_wildcard_records(server);
+  auto visitors = load_visitor_records(server);
+  server.absent_clients.reserve(files.size());
+  server.owners.reserve(files.size());
+  server.sessions.reserve(files.size());
   bool has_unknown_clients = false;
   for (auto& [key, client] : load_record_rows<ClientRow>(server)) {
     if (client.state == ClientRow::State::kUnknownClients) {
@@ -87,8 +99,9 @@ bool load_absent_clients(ServerState& server) {
       has_unknown_clients = true;
       client.host = "(clients from before the restore)";
     } else if (!files.contains(key.id) && !wildcards.contains(key.id) &&
+               !visitors.contains(key.id) && !server.store.find_row<ChangingClientRow>(key) &&
                !server.options.has_server_wide_grace) {
-      server.store.erase_row<ClientRow>(key);
+      erase_client_record(server, key.id);
       continue;
     }
     server.absent_clients.emplace(
@@ -99,7 +112,8 @@ bool load_absent_clients(ServerState& server) {
                      std::move(files[key.id]),
                      std::move(wildcards[key.id]),
                      client.state == ClientRow::State::kFenced,
-                     client.verifier}));
+                     client.verifier,
+                     std::move(visitors[key.id])}));
   }
   return has_unknown_clients;
 }
@@ -110,6 +124,7 @@ void load_file_records(ServerState& server) {
     return server.store.find_row<ClientFileRow>({record_id, file_id}).has_value();
   };
   load_covered_files(server);
+  load_witness_records(server);
   load_stale_page_guards(server, is_recorded);
   load_last_paths(server);
   load_restore_marks(server);
@@ -129,18 +144,22 @@ void publish_grace_state(ServerState& server) {
 
 void release_recovery(EventContext& context, const Recovery& recovery, Client* client) {
   ServerState& server = context.server;
-  for (const auto& [file_id, access] : recovery.files) {
+  reserve_unreported_files(server, recovery, client);
+  for (const auto& [file_id, record] : recovery.files) {
     const LockedFile file = server.files.lock_file(file_id);
-    if (client == nullptr || file->find_holder(*client) == nullptr) {
+    if (Holder* holder = client != nullptr ? file->find_holder(*client) : nullptr) {
+      schedule_bounds_trim(server, *file, *holder);
+    } else {
       end_stale_page_guard(server, *file, recovery.record_id);
       if (client != nullptr) {
         const std::scoped_lock client_lock{client->mutex};
         server.raise_barrier(erase_client_file(server, *client, file_id));
       }
     }
-    release_grace_reference(context, *file);
+    release_grace_reference(context, *file, record.bounds);
   }
   resolve_wildcard_records(context, recovery);
+  resolve_witness_records(context, recovery, client);
   const std::scoped_lock lock{server.registry_mutex};
   server.completed_clients.erase(recovery.record_id);
   if (--server.unresolved_recovery_count == 0) {
@@ -187,10 +206,11 @@ void start_grace(ServerState& server) {
   server.store.convert_legacy_records();
   const uint32_t stored_lease_seconds = server.store.get_lease_seconds();
   // Every instance stores its lease period before its first reply.
-  if (stored_lease_seconds != 0) server.directory_caches.inherit_leases(server.last_tick_time);
+  if (stored_lease_seconds != 0) inherit_directory_leases(server);
   const bool is_restored = load_absent_clients(server);
   load_file_records(server);
   load_lock_users(server, is_restored);
+  load_hosts(server);
   publish_grace_state(server);
   for (const FileId file_id : server.store.list_orphans()) {
     server.files.lock_file(file_id)->is_orphan = true;
@@ -205,6 +225,7 @@ void start_grace(ServerState& server) {
     if (is_restored) previous_lease = longest_lease;  // It may have grown since the backup.
     server.grace_end = previous_lease + kMaxTickGap;
     server.timers.add_timer(server.grace_end, expire_absent_clients);
+    inherit_change_leases(server);
     server.is_in_server_wide_grace = server.options.has_server_wide_grace || is_restored;
   }
   if (longest_lease.count() != stored_lease_seconds) {
@@ -241,6 +262,7 @@ void revoke_absent_clients(
     if (!matches(entry->second->name, entry->first.second)) continue;
     const auto& recovery = recoveries.emplace_back(std::move(entry->second));
     server.absent_clients.erase(entry);
+    store_file_reservations(server, *recovery);
     // Erased under the mutex, so that a client returning now writes its new record after this.
     server.raise_barrier(erase_client_record(server, recovery->record_id));
   }
@@ -259,7 +281,7 @@ void record_reclaim_progress(const ServerState& server, Client& client) {
   client.has_renewed_since_reclaim = false;
 }
 
-Status authorize_reclaim(Compound& compound, uint32_t access) {
+Status authorize_reclaim(Compound& compound, uint32_t access, const ReclaimBounds& claimed) {
   Client& client = compound.get_client();
   const FileId file_id = compound.current.file_id;
   const std::scoped_lock lock{client.mutex};
@@ -267,19 +289,27 @@ Status authorize_reclaim(Compound& compound, uint32_t access) {
   const auto entry = client.recovery->files.find(file_id);
   if (entry == client.recovery->files.end()) return Status::kNoGrace;
   record_reclaim_progress(compound.get_server(), client);
-  return (access & ~entry->second) == 0 ? Status::kOk : Status::kReclaimBad;
+  const FileRecord& record = entry->second;
+  return (access & ~record.access) == 0 && record.bounds.includes(claimed) ? Status::kOk
+                                                                           : Status::kReclaimBad;
 }
 
-Status authorize_open_reclaim(Compound& compound, FileState& file, uint32_t access,
-                              bool is_delegated) {
+Status authorize_open_reclaim(Compound& compound, FileState& file, uint32_t access, uint32_t deny,
+                              nfs::DelegationType delegation) {
   Client& client = compound.get_client();
+  const bool is_delegated = delegation == nfs::DelegationType::kWrite;
   if (!is_delegated && try_reclaim_covered_file(compound, file, access)) {
     const std::scoped_lock lock{client.mutex};
     record_reclaim_progress(compound.get_server(), client);
     return Status::kOk;
   }
-  RANGEFS_RETURN_IF_ERROR(authorize_reclaim(compound, is_delegated ? nfs::kShareBoth : access));
-  if (is_delegated || !client.is_write_through) rule_out_unrecorded_locks(*compound.context, file);
+  admit_unreported_entry(compound, file, is_delegated ? nfs::kShareBoth : access);
+  const bool claims_file = is_delegated || delegation == nfs::DelegationType::kRead || deny != 0;
+  RANGEFS_RETURN_IF_ERROR(
+      authorize_reclaim(compound, is_delegated ? nfs::kShareBoth : access,
+                        claims_file ? ReclaimBounds{} : ReclaimBounds::make_empty()));
+  if (is_delegated || !client.is_rangefs_library)
+    rule_out_unrecorded_locks(*compound.context, file);
   return Status::kOk;
 }
 

@@ -2,9 +2,10 @@
 
 // Recovery records and the per-file grace period (RFC 8881 sections 8.4.2.1 and 8.4.3).
 //
-// A durable record names each file on which a client may hold state. After a restart, a file is in
-// grace until every client recorded for it has completed its reclaims or has been revoked. A client
-// that returns keeps its record, so reclaims write nothing and a second restart starts over.
+// A durable record names each file on which a client may hold state, and its bounds there. After a
+// restart, those bytes are in grace until the client has completed its reclaims or has been
+// revoked. A client that returns keeps its record, so reclaims write nothing and a second restart
+// starts over.
 //
 // With a server-wide grace period, clients without files are recorded too, and no record loses a
 // file until the last client has completed.
@@ -23,14 +24,14 @@ void adopt_recovery(ServerState& server, const std::shared_ptr<Client>& client);
 /// For a request that is a step of the client's recovery. `client.mutex` must be held.
 void record_reclaim_progress(const ServerState& server, Client& client);
 
-/// Fails unless the client may reclaim state with the kShare* bits of `access` on the current file.
-/// Its recovery record decides, whoever the caller is.
-Status authorize_reclaim(Compound& compound, uint32_t access);
+/// Fails unless the client may reclaim state within `claimed`, with the kShare* bits of `access`,
+/// on the current file. Its recovery record decides, whoever the caller is.
+Status authorize_reclaim(Compound& compound, uint32_t access, const ReclaimBounds& claimed);
 
-/// Like `authorize_reclaim`, for an OPEN, which a wildcard record can authorize too. `is_delegated`
-/// is whether it claims a write delegation. Requires the file's mutex.
-Status authorize_open_reclaim(Compound& compound, FileState& file, uint32_t access,
-                              bool is_delegated);
+/// Like `authorize_reclaim`, for an OPEN, which a wildcard record can authorize too. Requires the
+/// file's mutex.
+Status authorize_open_reclaim(Compound& compound, FileState& file, uint32_t access, uint32_t deny,
+                              nfs::DelegationType delegation);
 
 /// Revokes the clients of the previous instance that have not returned and that satisfy `matches`,
 /// which runs under the registry mutex. No mutex may be held.

@@ -26,8 +26,8 @@ absl::btree_set<FileId> take_undelegated_marks(ServerState& server) {
 /// revocations change which files have one entry, so a second restart needs those rows.
 void cover_unlisted_files(ServerState& server, const absl::btree_set<FileId>& marked_ids) {
   for (const auto& [key, recovery] : server.absent_clients) {
-    for (const auto& [file_id, access] : recovery->files) {
-      if (access != nfs::kShareBoth) continue;  // As for every write delegation.
+    for (const auto& [file_id, record] : recovery->files) {
+      if (record.access != nfs::kShareBoth) continue;  // As for every write delegation.
       if (marked_ids.contains(file_id)) continue;
       const LockedFile file = server.files.lock_file(file_id);
       const auto metadata = server.store.get_metadata(file_id);
@@ -74,8 +74,8 @@ bool try_reclaim_covered_file(Compound& compound, FileState& file, uint32_t acce
   if (!file.coverage) return false;
   ServerState& server = compound.get_server();
   Client& client = compound.get_client();
-  const auto [mode, uid, gid] = file.coverage->permissions;
-  const FileMetadata metadata{.mode = mode, .uid = uid, .gid = gid};
+  const auto& [mode, uid, gid, acl] = file.coverage->permissions;
+  const FileMetadata metadata{.mode = mode, .uid = uid, .gid = gid, .acls = {acl}};
   const std::scoped_lock lock{client.mutex};
   if (client.is_reclaim_complete || !client.recovery || client.recovery->files.contains(file.id) ||
       std::ranges::none_of(client.recovery->wildcards, [&](const WildcardRecord& wildcard) {
@@ -84,8 +84,8 @@ bool try_reclaim_covered_file(Compound& compound, FileState& file, uint32_t acce
     return false;
   }
   if (file.coverage->may_have_locks) {
-    client.recovery->files.emplace(file.id, access);
-    server.store.put_row({client.record_id, file.id}, ClientFileRow{access});
+    client.recovery->files.emplace(file.id, FileRecord{access});
+    put_file_record(server, client.record_id, file.id, {access}, /*starts_sync=*/true);
     add_grace_reference(server, file);
   }
   return true;

@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint64_t kMinRunLength = 32;
 constexpr FileId kMaxIdGap = 8;
-constexpr uint32_t kMaxStrayCount = 8;
+constexpr uint32_t kMaxNonsequentialCount = 8;
 /// After a crash, this many files can wait for an absent client that has not opened them.
 constexpr uint64_t kMaxAdvanceCount = 128;
 constexpr Duration kEntryLifetime = std::chrono::seconds{1};
@@ -32,8 +32,8 @@ void add_advance_record(ServerState& server, FileId file_id, const Credentials& 
   }
   const std::scoped_lock lock{record.client->mutex};
   if (record.client->is_revoked) return;
-  record.position =
-      server.store.put_row({record.client->record_id, file_id}, ClientFileRow{record.access});
+  record.position = put_file_record(server, record.client->record_id, file_id, {record.access},
+                                    /*starts_sync=*/true);
   file->advance_record = record;
 }
 
@@ -55,7 +55,7 @@ void erase_other_advance_record(Compound& compound, FileState& file, uint32_t ac
 
 LogPosition take_advance_record(Client& client, FileState& file) {
   if (!file.advance_record) return 0;
-  client.files[file.id] = file.advance_record->access;
+  client.files[file.id] = {file.advance_record->access};
   return std::exchange(file.advance_record, std::nullopt)->position;
 }
 
@@ -65,7 +65,7 @@ void schedule_advance_records(Compound& compound, const FileState& file, uint32_
   const LeaseTime now = server.get_lease_time();
   OpenRun& run = client.open_run;
   if (file.id - run.last_id - 1 >= kMaxIdGap) {
-    if (++run.stray_count <= kMaxStrayCount && run.length > 1) return;
+    if (++run.nonsequential_count <= kMaxNonsequentialCount && run.length > 1) return;
     run = {};
   } else if (now - run.last_time > kEntryLifetime / kMinRunLength) {
     run = {};  // The entries would expire before their use.

@@ -69,6 +69,7 @@ void reassign_callbacks(Session& session) {
     copy->batched_file_ids = slot.callback->batched_file_ids;
     copy->granting_call = slot.callback->granting_call;
     copy->file_id = slot.callback->file_id;
+    copy->pending_entry = slot.callback->pending_entry;
     if (has_return_in_reply(copy->op)) copy->handle_reply = slot.callback->handle_reply;
     session.client->callback_queue.push_front(std::exchange(slot.callback, std::move(copy)));
   }
@@ -87,7 +88,10 @@ void transmit_callback(ServerState& server, Session& session, uint32_t slot_id) 
         {callback.granting_call->session_id, {callback.granting_call->call}});
   }
   slot.needs_transmission = false;
-  const auto operation_count = 1 + std::max<uint32_t>(callback.batched_file_ids.size(), 1);
+  const bool has_own_operation = callback.op != nfs::CallbackOp::kWitness;
+  const auto operation_count =
+      (callback.pending_entry ? 2 : 1) +
+      (has_own_operation ? std::max<uint32_t>(callback.batched_file_ids.size(), 1) : 0);
   XdrWriter writer;
   begin_record(writer, slot.xid, MessageType::kCall);
   writer(CallHeader{.program = session.callback_program,
@@ -95,7 +99,13 @@ void transmit_callback(ServerState& server, Session& session, uint32_t slot_id) 
                     .credential = {session.callback_flavor, session.callback_credential}},
          nfs::CallbackHeader{.minor_version = session.minor_version,
                              .operation_count = operation_count},
-         nfs::CallbackOp::kSequence, sequence, callback.op);
+         nfs::CallbackOp::kSequence, sequence);
+  if (callback.pending_entry) {
+    writer(nfs::CallbackOp::kWitness,
+           nfs::CallbackWitnessArgs{callback.pending_entry->entry,
+                                    server.store.get_durable_position()});
+  }
+  if (has_own_operation) writer(callback.op);
   writer.append_bytes(callback.arguments);
   session.backchannel->send_record(finish_record(writer));
   server.statistics.add(&ServerStatistics::callbacks_sent);
@@ -175,6 +185,11 @@ Status decode_sequence_status(XdrReader& reader) {
   return reader.is_valid() ? status : Status::kBadXdr;
 }
 
+/// Decodes the header of the next result.
+bool decode_success(XdrReader& reader) {
+  return reader.read_value<nfs::CallbackResultHeader>().status == Status::kOk && reader.is_valid();
+}
+
 /// Frees the slot that awaits `xid`, if this session has one, and returns its callback.
 std::shared_ptr<Callback> release_callback_slot(ServerState& server,
                                                 const std::shared_ptr<Session>& session,
@@ -236,9 +251,14 @@ void handle_callback_reply(EventContext& context, Connection& connection, uint32
   for (const auto& session : list_backchannel_sessions(connection)) {
     const auto callback = release_callback_slot(context.server, session, xid, sequence_status);
     if (!callback) continue;
-    const bool is_success = sequence_status == Status::kOk &&
-                            reader.read_value<nfs::CallbackResultHeader>().status == Status::kOk &&
-                            reader.is_valid();
+    bool is_success = sequence_status == Status::kOk && decode_success(reader);
+    if (callback->pending_entry && is_success) {
+      if (reader.read_value<bool>() && reader.is_valid()) {
+        context.server.statistics.add(&ServerStatistics::witnessed_entries);
+        callback->pending_entry->settle_entry(context);
+      }
+      is_success = decode_success(reader);
+    }
     if (callback->handle_reply != nullptr) {
       callback->handle_reply(context, *session->client, *callback, is_success ? &reader : nullptr);
     }

@@ -2,12 +2,11 @@
 
 #include "state/model/filehandles.h"
 #include "state/session/callbacks.h"
+#include "state/session/change_leases.h"
 
 namespace rangefs {
 namespace {
 
-/// How long a writer waits for a mount that has pages of the file.
-constexpr Duration kAcknowledgementTimeout = std::chrono::seconds{1};
 constexpr size_t kMaxListedFileCount = 4096;
 
 /// Requires `client.mutex`. Returns the change's serial.
@@ -47,11 +46,7 @@ void report_change(Compound& compound, FileState& file, bool may_resize) {
   // A resend has waited before. Two mounts that both resend could not answer each other.
   const bool is_resend = compound.get_client().is_resending_writes();
   for (const auto& [client_serial, holder] : file.holders) {
-    if (client_serial == compound.get_client().serial ||
-        !(may_resize || holder->is_watching || holder->triggered_serial != 0) ||
-        !holder->client->has_feature(nfs::kFeatureChangeReports)) {
-      continue;
-    }
+    if (!is_change_reported(compound, *holder, may_resize)) continue;
     Client& client = *holder->client;
     ChangedFiles& changes = client.changed_files;
     // Past its copy of the size the kernel reads no page, so nothing would request a watch.
@@ -64,7 +59,8 @@ void report_change(Compound& compound, FileState& file, bool may_resize) {
       if (is_triggered) {
         needs_callback = changes.triggered_serial <= changes.listed_serial;
         if (changes.triggered_serial <= changes.acknowledged_serial) {
-          changes.acknowledgement_deadline = server.get_lease_time() + kAcknowledgementTimeout;
+          changes.acknowledgement_deadline =
+              server.get_lease_time() + kChangeAcknowledgementTimeout;
         }
         holder->triggered_serial = changes.triggered_serial = add_change(client, file.id);
       } else if (may_resize) {
@@ -84,10 +80,11 @@ void report_change(Compound& compound, FileState& file, bool may_resize) {
   }
 }
 
-uint32_t get_change_flags(const Client& client) {
+uint32_t get_change_flags(const ServerState& server, const Client& client) {
   const ChangedFiles& changes = client.changed_files;
   return (changes.last_serial > changes.listed_serial ? nfs::kSequenceFilesChanged : 0) |
-         (changes.triggered_serial > changes.listed_serial ? nfs::kSequenceWatchTriggered : 0);
+         (changes.triggered_serial > changes.listed_serial ? nfs::kSequenceWatchTriggered : 0) |
+         get_change_lease_flags(server, client);
 }
 
 bool defer_until_acknowledged(EventContext& context, const TriggeredWatch& watch,
@@ -106,14 +103,18 @@ bool defer_until_acknowledged(EventContext& context, const TriggeredWatch& watch
 }
 
 Status acknowledge_changes(EventContext& context, Client& client, uint64_t serial) {
+  uint64_t recall_id = 0;
   {
     const std::scoped_lock lock{client.mutex};
     ChangedFiles& changes = client.changed_files;
     if (serial > changes.last_serial) return Status::kInval;
     if (serial <= changes.acknowledged_serial) return Status::kOk;
     changes.acknowledged_serial = serial;
-    changes.acknowledgement_deadline = context.server.get_lease_time() + kAcknowledgementTimeout;
+    changes.acknowledgement_deadline =
+        context.server.get_lease_time() + kChangeAcknowledgementTimeout;
+    if (serial >= changes.recall_serial) recall_id = changes.recall_id;
   }
+  if (recall_id != 0) end_lease_recall(context, recall_id);
   run_due_waiters(context, client);
   return Status::kOk;
 }
@@ -131,7 +132,7 @@ NfsResult<nfs::ListChangedFilesResult> list_changed_files(EventContext& context,
     if (args.sequence <= changes.sequence) return Failure{Status::kOldStateid};
     changes.sequence = args.sequence;
     if (args.lists_all) {
-      for (const auto& [file_id, access] : client.files) add_change(client, file_id);
+      for (const auto& [file_id, record] : client.files) add_change(client, file_id);
     }
     absl::erase_if(changes.serials, [&](const auto& entry) {
       return entry.second <= changes.acknowledged_serial || !client.files.contains(entry.first);
@@ -143,6 +144,7 @@ NfsResult<nfs::ListChangedFilesResult> list_changed_files(EventContext& context,
     result.serial = result.has_more ? entries.back().first : changes.last_serial;
     result.has_waiting_writer = changes.triggered_serial > changes.acknowledged_serial;
     changes.listed_serial = result.serial;
+    grant_change_lease(server, client);
   }
   for (const auto& [serial, file_id] : entries) {
     // The writer holds the mutex from its report until its change is made.

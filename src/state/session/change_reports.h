@@ -10,11 +10,14 @@
 
 namespace rangefs {
 
+/// How long a writer waits for a mount that has pages of the file.
+inline constexpr Duration kChangeAcknowledgementTimeout = std::chrono::seconds{1};
+
 /// Call before the compound changes the data of `file`, whose mutex stays held until it has.
 void report_change(Compound& compound, FileState& file, bool may_resize);
 
-/// The kSequenceFilesChanged and kSequenceWatchTriggered bits. Requires `client.mutex`.
-uint32_t get_change_flags(const Client& client);
+/// The bits of wire/change_types.h for SEQUENCE's status flags. Requires `client.mutex`.
+uint32_t get_change_flags(const ServerState& server, const Client& client);
 
 // No mutex may be held for the functions below.
 

@@ -16,14 +16,39 @@ LogPosition put_identity(ServerState& server, const Client& client) {
                 .verifier = client.get_identifying_verifier()});
 }
 
-/// The access that the client had on the file before the restart, or null.
-uint32_t* find_recovered_access(Client& client, FileId file_id) {
+/// The client's record of the file from before the restart, or null.
+FileRecord* find_recovered_record(const Client& client, FileId file_id) {
   if (!client.recovery) return nullptr;
   const auto entry = client.recovery->files.find(file_id);
   return entry == client.recovery->files.end() ? nullptr : &entry->second;
 }
 
+template <typename Row>
+void erase_row_if_present(ServerState& server, uint64_t record_id) {
+  if (server.store.find_row<Row>({record_id})) server.store.erase_row<Row>({record_id});
+}
+
 }  // namespace
+
+LogPosition put_file_record(ServerState& server, uint64_t record_id, FileId file_id,
+                            const FileRecord& record, bool starts_sync) {
+  ClientFileRow row{.access = record.access};
+  if (const ReclaimBounds& bounds = record.bounds; bounds != ReclaimBounds{}) {
+    row.bounds = {bounds.is_delegated, bounds.caches_size, bounds.caches_pages, {}};
+    for (const LockRange extent : bounds.extents) {
+      row.bounds->extents.push_back({extent.first, extent.last});
+    }
+  }
+  return server.store.put_row({record_id, file_id}, row, starts_sync);
+}
+
+FileRecord decode_file_record(const ClientFileRow& row) {
+  if (!row.bounds) return {.access = row.access};
+  const auto& [is_delegated, caches_size, caches_pages, extents] = *row.bounds;
+  FileRecord record{row.access, {{}, is_delegated, caches_size, caches_pages}};
+  for (const auto& [first, last] : extents) record.bounds.extents.push_back({first, last});
+  return record;
+}
 
 void record_fence_state(ServerState& server, const Client& client) {
   if (client.record_id == 0 || client.is_revoked || client.is_dormant) return;
@@ -38,19 +63,33 @@ LogPosition create_client_record(ServerState& server, Client& client) {
 
 LogPosition record_client_file(ServerState& server, Client& client, FileId file_id,
                                uint32_t access) {
-  uint32_t* recovered_access = find_recovered_access(client, file_id);
-  uint32_t& recorded_access = client.files[file_id];
-  if (recovered_access != nullptr) recorded_access |= *recovered_access;
-  const uint32_t previous_access = std::exchange(recorded_access, recorded_access | access);
-  if (recorded_access == previous_access) return 0;
-  if (recovered_access != nullptr) *recovered_access = recorded_access;
+  FileRecord* recovered = find_recovered_record(client, file_id);
+  FileRecord& record =
+      client.files.try_emplace(file_id, recovered != nullptr ? *recovered : FileRecord{})
+          .first->second;
+  if ((access & ~record.access) == 0) return 0;
+  record.access |= access;
+  if (recovered != nullptr) recovered->access = record.access;
   create_client_record(server, client);
-  return server.store.put_row({client.record_id, file_id}, ClientFileRow{recorded_access});
+  // The OPEN may first wait for a recall, during which the row becomes durable.
+  return put_file_record(server, client.record_id, file_id, record, /*starts_sync=*/true);
+}
+
+LogPosition record_file_bounds(ServerState& server, Client& client, FileId file_id,
+                               const ReclaimBounds& bounds, bool starts_sync) {
+  FileRecord& record = client.files.at(file_id);
+  record.bounds = bounds;
+  if (client.is_revoked) return 0;
+  return put_file_record(server, client.record_id, file_id, record, starts_sync);
+}
+
+bool is_reclaiming_file(const Client& client, FileId file_id) {
+  return find_recovered_record(client, file_id) != nullptr;
 }
 
 LogPosition erase_client_file(ServerState& server, Client& client, FileId file_id) {
   client.files.erase(file_id);
-  if (client.is_revoked || find_recovered_access(client, file_id) != nullptr ||
+  if (client.is_revoked || is_reclaiming_file(client, file_id) ||
       client.kernel.resend_file_ids.contains(file_id)) {
     return 0;
   }
@@ -59,24 +98,24 @@ LogPosition erase_client_file(ServerState& server, Client& client, FileId file_i
 
 LogPosition erase_client_record(ServerState& server, uint64_t record_id) {
   const LogPosition position = server.store.erase_row<ClientRow>({record_id});
-  if (server.store.find_row<ChangingClientRow>({record_id})) {
-    server.store.erase_row<ChangingClientRow>({record_id});
-  }
+  erase_row_if_present<ChangingClientRow>(server, record_id);
+  erase_row_if_present<VisitorRow>(server, record_id);
+  erase_row_if_present<WitnessRow>(server, record_id);
   return position;
 }
 
 LogPosition restore_client_record(ServerState& server, Client& client) {
   LogPosition position = put_identity(server, client);
-  for (const auto& [file_id, access] : client.files) {
-    position = server.store.put_row({client.record_id, file_id}, ClientFileRow{access});
+  for (const auto& [file_id, record] : client.files) {
+    position = put_file_record(server, client.record_id, file_id, record);
   }
   return position;
 }
 
-std::vector<FileId> list_file_ids(const FileAccessMap& files) {
+std::vector<FileId> list_file_ids(const FileRecordMap& files) {
   std::vector<FileId> file_ids;
   file_ids.reserve(files.size());
-  for (const auto& [file_id, access] : files) file_ids.push_back(file_id);
+  for (const auto& [file_id, record] : files) file_ids.push_back(file_id);
   return file_ids;
 }
 

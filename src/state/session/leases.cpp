@@ -1,6 +1,7 @@
 #include "state/session/leases.h"
 
 #include "state/session/client_record.h"
+#include "state/session/witness_records.h"
 
 namespace rangefs {
 namespace {
@@ -18,6 +19,7 @@ void mark_revoked(EventContext& context, const std::shared_ptr<Client>& client,
                             static_cast<size_t>(client->lock_count),
                             static_cast<size_t>(client->delegation_count)};
   }
+  if (client->recovery) store_file_reservations(server, *client->recovery);
   if (client->record_id != 0) {
     const LogPosition position = erase_client_record(server, client->record_id);
     if (revocation) server.raise_barrier(position);

@@ -6,20 +6,25 @@
 namespace rangefs {
 namespace {
 
-/// The records on the disk, which a start reads, stay below this many full records, or this size.
-constexpr uint64_t kMaxRecordAmplification = 2;
-constexpr uint64_t kMinCompactionBytes = 1 << 20;
+/// The least slack of the block pool, in write buffers.
+constexpr uint64_t kMinSlackFactor = 32;
+/// A start reads the changes since the last compaction. They may reach the size of everything, but
+/// beyond this size only half of it.
+constexpr uint64_t kMaxChangeBytes = uint64_t{64} << 20;
 constexpr size_t kMaxStoredDamageCount = 4096;
+
+std::span<const char> get_row_bytes(const std::string& row) { return row; }
 
 }  // namespace
 
-AppliedState::AppliedState(Disk& disk, uint64_t min_slack_bytes, size_t recent_entry_budget)
+AppliedState::AppliedState(Disk& disk, const StoreOptions& options)
     : disk(disk),
-      allocator(min_slack_bytes / kBlockSize),
+      slice_bytes(options.compaction_slice_bytes),
+      allocator(kMinSlackFactor * options.write_buffer_bytes / kBlockSize),
       writer(disk, allocator),
       archive(disk),
       files(
-          writer, archive, pins, recent_entry_budget,
+          writer, archive, pins, options.recent_entry_budget,
           [this](FileId file_id, BlockRange range) { damage.add_damage({file_id}, range, false); },
           std::bind_front(&AppliedState::find_file_size, this)) {}
 
@@ -44,13 +49,16 @@ IoResult<> AppliedState::load_checkpoint() {
     if (!reader.is_valid() || !reader.get_remaining().empty() || !header.anchor.is_valid()) {
       return make_io_error(IoErrorKind::kCorrupt, "a checkpoint record is malformed");
     }
-    if (stored_record_bytes_ == 0) {
-      counters.full_record_bytes = record.size();
+    if (stored_record_bytes_ == 0 || header.phase == StateHeader::Phase::kSlice) {
+      counters.full_record_bytes += record.size();
       full_version_count_ = count_versions();
     }
     stored_record_bytes_ += round_up_to_block(record.size());
     return {};
   }));
+  if (header.phase == StateHeader::Phase::kSlice) {
+    return make_io_error(IoErrorKind::kCorrupt, "the last checkpoint record is missing");
+  }
   for (const auto& [version_key, row] : rows.get_versions()) {
     RANGEFS_RETURN_IF_ERROR(check_table_is_known(version_key.key.table));
   }
@@ -119,8 +127,25 @@ void AppliedState::apply_operation(const Operation& operation, LogPosition posit
   }
 }
 
+size_t AppliedState::prefetch_files(std::string_view bytes) const {
+  absl::InlinedVector<MetadataKey, Rows::kPrefetchCount> keys;
+  size_t mutation_count = 0;
+  for (; mutation_count < Rows::kPrefetchCount; ++mutation_count) {
+    const auto mutation = take_mutation(bytes);
+    if (!mutation) break;
+    const auto operation = XdrReader{mutation->operations}.read_value<Operation>();
+    if (operation.kind == OperationKind::kWrite) keys.push_back(operation.key);
+  }
+  rows.prefetch_versions(keys, get_row_bytes);
+  files.prefetch_maps(keys);
+  return mutation_count;
+}
+
 void AppliedState::apply_mutations(std::string_view bytes, LogPosition max_position) {
-  while (const auto mutation = take_mutation(bytes)) {
+  for (size_t prefetched_count = 0;; --prefetched_count) {
+    if (prefetched_count == 0) prefetched_count = prefetch_files(bytes);
+    const auto mutation = take_mutation(bytes);
+    if (!mutation) return;
     const LogPosition position = mutation->cursor.position;
     if (position > max_position) return;
     // A malformed mutation has stopped the store when it was logged or replayed.
@@ -139,7 +164,7 @@ uint64_t AppliedState::count_versions() const {
 
 void AppliedState::update_counters() {
   counters.has_shrunk =
-      stored_record_bytes_ >= kMinCompactionBytes && count_versions() < full_version_count_ / 3 * 2;
+      stored_record_bytes_ >= slice_bytes && count_versions() < full_version_count_ / 3 * 2;
   const auto& retained_records = files.get_retained_blocks().get_records();
   counters.retained_record_count = retained_records.get_versions().size();
   counters.next_full_record_bytes =
@@ -202,16 +227,49 @@ void AppliedState::unpin_position(LogPosition position, bool is_snapshot) {
   const std::lock_guard lock{mutex};
   auto& positions = is_snapshot ? pins.snapshots : pins.views;
   positions.erase(positions.find(position));
-  ++unpin_count;
+  if (!is_snapshot || !positions.contains(position)) ++unpin_count;
+}
+
+bool AppliedState::is_compaction_due() const {
+  const uint64_t full_bytes = counters.full_record_bytes;
+  const uint64_t max_change_bytes = std::min(full_bytes, std::max(kMaxChangeBytes, full_bytes / 2));
+  return stored_record_bytes_ >= std::max<uint64_t>(slice_bytes, full_bytes + max_change_bytes) ||
+         counters.has_shrunk;
+}
+
+void AppliedState::encode_tables(XdrWriter& record, CheckpointScope& scope) {
+  rows.encode_checkpoint(record, scope, std::ref(record), get_row_bytes);
+  files.encode_checkpoint(record, scope);
+  allocator.encode_checkpoint(record, scope);
+  archive.encode_checkpoint(record, scope);
+  files.get_retained_blocks().encode_checkpoint(record, scope);
+  if (scope.kind != CheckpointScope::Kind::kChanges && scope.is_last_slice) {
+    full_version_count_ = count_versions();
+  }
+}
+
+bool AppliedState::encode_slice(XdrWriter& record, bool is_first_slice) {
+  const std::lock_guard lock{mutex};
+  record(StateHeader{.phase = StateHeader::Phase::kSlice, .anchor = header.anchor},
+         std::vector<DamageList::Entry>{});
+  CheckpointScope scope{.kind = CheckpointScope::Kind::kSlice,
+                        .is_first_slice = is_first_slice,
+                        .max_slice_bytes = record.get_size() + slice_bytes};
+  encode_tables(record, scope);
+  return scope.is_last_slice;
+}
+
+void AppliedState::complete_compaction(uint64_t full_bytes, uint64_t stored_bytes) {
+  const std::lock_guard lock{mutex};
+  counters.full_record_bytes = full_bytes;
+  stored_record_bytes_ = stored_bytes;
+  update_counters();
 }
 
 IoResult<AppliedState::Checkpoint> AppliedState::encode_checkpoint(
     bool may_compact, absl::FunctionRef<void(LogAnchor&)> update_anchor) {
-  const uint64_t max_stored_bytes =
-      std::max(kMinCompactionBytes, kMaxRecordAmplification * counters.full_record_bytes);
-  Checkpoint checkpoint{.is_full = stored_record_bytes_ == 0 ||
-                                   (may_compact && (stored_record_bytes_ >= max_stored_bytes ||
-                                                    counters.has_shrunk))};
+  Checkpoint checkpoint{.is_full =
+                            stored_record_bytes_ == 0 || (may_compact && is_compaction_due())};
   XdrWriter& record = checkpoint.record;
   // The record's page faults would otherwise delay the apply thread.
   record.extend(last_record_bytes_ / 4 * 5 +
@@ -225,13 +283,9 @@ IoResult<AppliedState::Checkpoint> AppliedState::encode_checkpoint(
   auto damage_entries = damage.list_entries();
   damage_entries.resize(std::min(damage_entries.size(), kMaxStoredDamageCount));
   record(header, damage_entries);
-  rows.encode_checkpoint(record, checkpoint.is_full, std::ref(record),
-                         [](const std::string& row) { return std::span{row}; });
-  files.encode_checkpoint(record, checkpoint.is_full);
-  allocator.encode_checkpoint(record, checkpoint.is_full);
-  archive.encode_checkpoint(record, checkpoint.is_full);
-  files.get_retained_blocks().encode_checkpoint(record, checkpoint.is_full);
-  if (checkpoint.is_full) full_version_count_ = count_versions();
+  CheckpointScope scope{checkpoint.is_full ? CheckpointScope::Kind::kEverything
+                                           : CheckpointScope::Kind::kChanges};
+  encode_tables(record, scope);
   if (!checkpoint.is_full) last_record_bytes_ = record.get_size();
   ++counters.encoded_checkpoint_count;
   update_counters();

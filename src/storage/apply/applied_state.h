@@ -23,6 +23,7 @@ struct StateHeader {
     kComplete,
     kInstalling,          ///< The block maps are exact at their start positions.
     kInstallingVersion1,  ///< The block maps are of no known position.
+    kSlice,               ///< Only in a record that others follow: see CheckpointScope.
   };
 
   Phase phase = Phase::kEmpty;
@@ -50,9 +51,8 @@ class AppliedState {
     LogAnchor anchor;
   };
 
-  /// `disk` must outlive the state. See BlockAllocator for the slack, and StoreOptions for the
-  /// budget.
-  AppliedState(Disk& disk, uint64_t min_slack_bytes, size_t recent_entry_budget);
+  /// `disk` must outlive the state.
+  AppliedState(Disk& disk, const StoreOptions& options);
 
   /// Loads the disk's checkpoint. The phase stays kEmpty if there is none.
   IoResult<> load_checkpoint();
@@ -99,6 +99,15 @@ class AppliedState {
   /// `may_compact`. `commit_checkpoint` must succeed before the next call.
   IoResult<Checkpoint> encode_checkpoint(bool may_compact,
                                          absl::FunctionRef<void(LogAnchor&)> update_anchor);
+  /// Whether the records on the disk have piled up.
+  [[nodiscard]] bool is_compaction_due() const;
+  /// Appends a slice of everything to `record`, and returns whether it is the last one. Not while
+  /// a checkpoint is encoded but not committed.
+  bool encode_slice(XdrWriter& record, bool is_first_slice);
+  /// Call when records of `stored_bytes`, of which `full_bytes` are not changes, have replaced all.
+  void complete_compaction(uint64_t full_bytes, uint64_t stored_bytes);
+  /// Makes the next checkpoint replace all records.
+  void request_full_record() { stored_record_bytes_ = 0; }
   /// Call after `Disk::sync_blocks`. After a failure it can be called again.
   IoResult<> commit_checkpoint(const Checkpoint& checkpoint);
   /// Encodes, syncs and commits.
@@ -130,6 +139,7 @@ class AppliedState {
   };
 
   Disk& disk;
+  const size_t slice_bytes;  ///< See `StoreOptions::compaction_slice_bytes`.
   std::mutex mutex;
   StateHeader header;
   PinnedPositions pins;
@@ -143,9 +153,13 @@ class AppliedState {
   Counters counters;
 
  private:
+  /// For the writes among the first few mutations of `bytes`. Returns the number of mutations.
+  size_t prefetch_files(std::string_view bytes) const;
   void erase_rows(const MetadataKey& key, LogPosition position);
   [[nodiscard]] uint64_t count_versions() const;
   void update_counters();
+  /// What follows the header and the damage in a record.
+  void encode_tables(XdrWriter& record, CheckpointScope& scope);
 
   /// Of the records on the disk. 0 forces a full record.
   uint64_t stored_record_bytes_ = 0;

@@ -15,7 +15,28 @@ constexpr uint64_t kMinDeferredReleaseSize = 4 << 20;
 constexpr uint32_t kErasureStepLevel = 2;
 constexpr std::chrono::milliseconds kReadRetryInterval{10};
 
+std::span<const BlockEntry> get_recent_entries(const SharedBlockMap& map) {
+  return map->recent_entries;
+}
+
+/// Of the entries with one index, keeps the last.
+void sort_appended_entries(std::vector<BlockEntry>& entries) {
+  auto appended = std::ranges::adjacent_find(entries, std::greater_equal{}, &BlockEntry::index);
+  if (appended == entries.end()) return;
+  ++appended;
+  std::ranges::stable_sort(appended, entries.end(), {}, &BlockEntry::index);
+  std::ranges::inplace_merge(entries, appended, {}, &BlockEntry::index);
+  const auto kept_end = std::unique(
+      entries.rbegin(), entries.rend(),
+      [](const BlockEntry& left, const BlockEntry& right) { return left.index == right.index; });
+  entries.erase(entries.begin(), kept_end.base());
+}
+
 }  // namespace
+
+void FileData::prefetch_maps(std::span<const MetadataKey> keys) const {
+  maps_.prefetch_versions(keys, get_recent_entries);
+}
 
 std::vector<VersionKey> FileData::list_versions(FileId file_id) const {
   std::vector<VersionKey> keys;
@@ -64,6 +85,7 @@ FileData::Edit& FileData::open_edit(FileId file_id, LogPosition position) {
       // Most edits add an entry or two.
       entry->second.map.recent_entries.reserve(version->value->recent_entries.size() + 2);
       entry->second.map = *version->value;
+      entry->second.has_current_map = true;
     }
   }
   entry->second.position = position;
@@ -161,6 +183,7 @@ void FileData::zero_range(FileId file_id, Edit& edit, uint64_t offset, uint64_t 
   patch_block(file_id, edit, {tail_offset, end_offset - tail_offset}, nullptr);
   if (head_end_offset == tail_offset) return;
 
+  edit.has_current_map = false;
   const BlockRange range{head_end_offset / kBlockSize, tail_offset / kBlockSize};
   const BlockPointer hole{.change = edit.position};
   TreeEditor editor = make_editor({make_file_key(file_id)}, edit.map);
@@ -193,13 +216,15 @@ void FileData::apply_operation(const Operation& operation, LogPosition position)
 }
 
 void FileData::begin_version(FileId file_id, LogPosition position, bool is_whole_copy) {
-  BlockMap& map = open_edit(file_id, position).map;
-  if (is_whole_copy) map.tracked_position = position;
+  Edit& edit = open_edit(file_id, position);
+  edit.has_current_map = false;
+  if (is_whole_copy) edit.map.tracked_position = position;
 }
 
 void FileData::fill_blocks(FileId file_id, BlockRange range, uint64_t address,
                            LogPosition position) {
   Edit& edit = open_edit(file_id, position);
+  edit.has_current_map = false;
   edit.dirty_blocks.erase(edit.dirty_blocks.lower_bound(range.first),
                           edit.dirty_blocks.lower_bound(range.end));
   TreeEditor editor = make_editor({make_file_key(file_id)}, edit.map);
@@ -230,10 +255,27 @@ void FileData::finish_edit(FileId file_id, Edit& edit) {
     if (node_count <= merge_budget_) {
       merge_budget_ -= node_count;
       editor.merge_recent_entries();
+      edit.has_current_map = false;
     }
   }
-  maps_.put_version(key, {edit.position, std::make_shared<BlockMap>(std::move(edit.map))});
+  // Repeated updates of few blocks take less space as whole maps.
+  const bool is_update = edit.has_current_map && entries.size() < edit.map.recent_entries.size() &&
+                         map_updates_.get_size() < maps_.estimate_checkpoint_size() / 2;
+  SharedBlockMap map = std::make_shared<BlockMap>(std::move(edit.map));
+  if (is_update) {
+    update_map(file_id, edit.position, std::move(map), entries);
+  } else {
+    maps_.put_version(key, {edit.position, std::move(map)});
+  }
   unpublished_file_ids_.insert(unpublished_file_ids_.end(), file_id);
+}
+
+void FileData::update_map(FileId file_id, LogPosition position, SharedBlockMap map,
+                          const std::vector<BlockEntry>& entries) {
+  if (maps_.update_version(make_file_key(file_id), position,
+                           [&](SharedBlockMap& value) { value = std::move(map); })) {
+    map_updates_(Maps::kUnusedRecordKind, file_id, position, entries);
+  }
 }
 
 void FileData::finish_edits() {
@@ -262,21 +304,38 @@ void FileData::release_subtree(const LocatedBlock& root) {
                 [&](const BlockPointer& pointer) { writer_.release_block(pointer); });
 }
 
+bool FileData::is_tree_unshared(const VersionKey& key) const {
+  const FileId file_id = key.key.id;
+  // No block of the tree has changed later.
+  const LogPosition tree_change = maps_.get_versions().at(key).value->root.change;
+  bool is_unshared =
+      !archive_.find_head(file_id) && !retained_.has_records(file_id) && !edits_.contains(file_id);
+  maps_.visit_versions(key.key, [&](const Maps::Entry& other) {
+    if (!is_unshared || other.first == key) return;
+    const BlockMap& map = *other.second.value;
+    is_unshared = !map.root.is_stored() &&
+                  std::ranges::none_of(map.recent_entries, [&](const BlockEntry& entry) {
+                    return entry.pointer.is_stored() && entry.pointer.change <= tree_change;
+                  });
+  });
+  return is_unshared;
+}
+
 void FileData::erase_version(VersionKey key, const std::vector<BlockPointer>* unshared_blocks) {
   const auto release_block = [&](const BlockPointer& pointer) { writer_.release_block(pointer); };
   if (unshared_blocks != nullptr) {
     std::ranges::for_each(*unshared_blocks, release_block);
-  } else if (const FileId file_id = key.key.id;
-             list_versions(file_id).size() == 1 && !archive_.find_head(file_id) &&
-             !retained_.has_records(file_id) && !edits_.contains(file_id)) {
-    const BlockMap& map = *maps_.get_versions().at(key).value;
-    for (const BlockEntry& entry : map.recent_entries) release_subtree({entry.pointer});
-    release_subtree({map.root, map.root_level});
   } else {
+    const BlockMap& map = *maps_.get_versions().at(key).value;
+    const bool owns_tree = is_tree_unshared(key);
     OtherVersions others{writer_, maps_, archive_, retained_, key};
     visit_unshared_blocks(
-        writer_, *maps_.get_versions().at(key).value,
-        [&](const LocatedBlock& block) { return others.may_contain(block); }, release_block);
+        writer_, map,
+        [&](const LocatedBlock& block) {
+          return (owns_tree && block.level > 0) || others.may_contain(block);
+        },
+        release_block);
+    if (owns_tree) release_subtree({map.root, map.root_level});
   }
   maps_.erase_version(key);
   queued_erasures_.erase(key);
@@ -362,20 +421,50 @@ SharedBlockMap FileData::find_published_map(FileId file_id) const {
   return entry == shard.maps.end() ? empty_map : entry->second;
 }
 
-void FileData::encode_checkpoint(XdrWriter& writer, bool is_full) {
+// The updates come first: a map that the same record has whole is in its latest state.
+void FileData::encode_checkpoint(XdrWriter& writer, CheckpointScope& scope) {
+  if (scope.kind == CheckpointScope::Kind::kChanges) writer.append_bytes(map_updates_.get_bytes());
+  if (scope.kind != CheckpointScope::Kind::kSlice) map_updates_.truncate(0);
   maps_.encode_checkpoint(
-      writer, is_full, [&](const SharedBlockMap& map) { writer(*map); },
-      [](const SharedBlockMap& map) { return std::span{map->recent_entries}; });
+      writer, scope, [&](const SharedBlockMap& map) { writer(*map); }, get_recent_entries);
+}
+
+// An insertion into a cold map takes microseconds, so the entries are appended, and
+// `publish_decoded_maps` sorts each map once. No other thread has the maps until then.
+void FileData::decode_updates(XdrReader& reader) {
+  std::array<MetadataKey, Maps::kPrefetchCount> keys;
+  std::array<std::pair<LogPosition, std::vector<BlockEntry>>, Maps::kPrefetchCount> updates;
+  for (size_t count = keys.size(); count == keys.size();) {
+    for (count = 0;
+         count < keys.size() && XdrReader{reader}.read_value<uint32_t>() == Maps::kUnusedRecordKind;
+         ++count) {
+      reader.read_value<uint32_t>();
+      keys[count] = make_file_key(reader.read_value<FileId>());
+      reader(updates[count].first, updates[count].second);
+    }
+    maps_.prefetch_versions(std::span{keys}.first(count), [](const SharedBlockMap& map) {
+      return get_recent_entries(map).last(std::min<size_t>(map->recent_entries.size(), 1));
+    });
+    for (size_t index = 0; index < count; ++index) {
+      // A map that is absent is in a later slice.
+      maps_.update_version(keys[index], updates[index].first, [&](const SharedBlockMap& map) {
+        std::ranges::copy(updates[index].second,
+                          std::back_inserter(const_cast<BlockMap&>(*map).recent_entries));
+      });
+    }
+  }
 }
 
 void FileData::decode_checkpoint(XdrReader& reader) {
+  decode_updates(reader);
   maps_.decode_checkpoint(reader, [&] {
     auto map = std::make_shared<BlockMap>();
     // The count of the entries follows the root, and an exact reservation spares reallocations.
     XdrReader preview = reader;
     preview(map->root_level, map->root);
-    map->recent_entries.reserve(
-        std::min<size_t>(preview.read_value<uint32_t>(), BlockMap::kMaxRecentLimit));
+    const size_t count =
+        std::min<size_t>(preview.read_value<uint32_t>(), BlockMap::kMaxRecentLimit);
+    map->recent_entries.reserve(count + std::min(count, BlockMap::kMinRecentLimit) / 2);
     if (!reader(*map) || !map->is_valid()) reader.fail();
     return map;
   });
@@ -384,6 +473,9 @@ void FileData::decode_checkpoint(XdrReader& reader) {
 void FileData::publish_decoded_maps() {
   for (const auto& [key, version] : maps_.get_versions()) {
     if (!key.is_current()) continue;
+    maps_.update_version(key.key, version.start_position, [](const SharedBlockMap& map) {
+      sort_appended_entries(const_cast<BlockMap&>(*map).recent_entries);
+    });
     published_shards_[key.key.id % published_shards_.size()].maps[key.key.id] = version.value;
   }
 }

@@ -36,6 +36,8 @@ class FileData {
   /// The bytes of a write must stay valid until `finish_edits`.
   /// Precondition: `operation.changes_data()`.
   void apply_operation(const Operation& operation, LogPosition position);
+  /// See `VersionTable::prefetch_versions`.
+  void prefetch_maps(std::span<const MetadataKey> keys) const;
   /// Makes `position` the start of a new current version, whether or not operations follow.
   /// Precondition: no edit is open.
   void begin_version(FileId file_id, LogPosition position, bool is_whole_copy);
@@ -86,7 +88,7 @@ class FileData {
     return queued_erasures_;
   }
 
-  void encode_checkpoint(XdrWriter& writer, bool is_full);
+  void encode_checkpoint(XdrWriter& writer, CheckpointScope& scope);
   void decode_checkpoint(XdrReader& reader);
   /// Call after the last `decode_checkpoint`.
   void publish_decoded_maps();
@@ -115,6 +117,8 @@ class FileData {
     BlockMap map;
     absl::btree_map<uint32_t, DirtyBlock> dirty_blocks;
     LogPosition position = 0;
+    /// Whether `map` equals the current version, so that only `dirty_blocks` have changed.
+    bool has_current_map = false;
   };
 
   struct alignas(64) Shard {
@@ -127,6 +131,12 @@ class FileData {
   void defer_release(FileId file_id, LogPosition position);
   Edit& open_edit(FileId file_id, LogPosition position);
   void finish_edit(FileId file_id, Edit& edit);
+  /// Makes `map` the current version, from which it differs only by `entries`.
+  void update_map(FileId file_id, LogPosition position, SharedBlockMap map,
+                  const std::vector<BlockEntry>& entries);
+  void decode_updates(XdrReader& reader);
+  /// Whether it is certain, without a read, that only this version has the blocks of its tree.
+  [[nodiscard]] bool is_tree_unshared(const VersionKey& key) const;
   TreeEditor make_editor(const VersionKey& key, BlockMap& map);
   /// Returns false if the block is damaged. Waits while the process has no free descriptor.
   bool load_block(FileId file_id, const BlockMap& map, uint64_t index, std::span<char> output);
@@ -146,6 +156,7 @@ class FileData {
   const LossHandler on_lost_;
   const SizeSource get_file_size_;
   Maps maps_;
+  XdrWriter map_updates_;  ///< The calls of `update_map` since the last checkpoint.
   RetainedBlocks retained_;
   uint64_t merge_budget_ = UINT64_MAX;
   absl::btree_map<FileId, Edit> edits_;

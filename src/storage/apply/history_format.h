@@ -29,7 +29,7 @@ class HistoryCodec {
 
  private:
   void encode_map(const SharedBlockMap& map, XdrWriter& writer);
-  SharedBlockMap decode_map(XdrReader& reader);
+  SharedBlockMap decode_map(XdrReader& reader, bool is_long);
 
   std::string previous_row_;
   std::string previous_map_fields_;

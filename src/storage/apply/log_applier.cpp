@@ -1,6 +1,13 @@
 #include "storage/apply/log_applier.h"
 
 namespace rangefs {
+namespace {
+
+/// The file system counts early writes before the blocks that they replace count as unused. With
+/// less space, that could make the disk look full.
+constexpr uint64_t kMinSpareBytesForEarlyWrites = uint64_t{1} << 30;
+
+}  // namespace
 
 bool LogApplier::apply_frames(size_t max_size) {
   std::unique_lock lock{state_.mutex, std::defer_lock};
@@ -10,6 +17,9 @@ bool LogApplier::apply_frames(size_t max_size) {
     lock.lock();
     merge_bytes_ = space_.reserve_merge_space();
     state_.files.set_merge_budget(merge_bytes_ / kBlockSize);
+    if (space_.get_spare_bytes() >= kMinSpareBytesForEarlyWrites) {
+      state_.writer.start_early_writes(write_queue_);
+    }
     for (const Frame& frame : unpublished_frames_) state_.apply_mutations(frame.get_payload());
     state_.header.anchor.log_offset = unpublished_frames_.back().get_end_offset();
   } else {

@@ -11,8 +11,13 @@ class LogApplier {
   using RetireHook = std::function<void(const Operation&, LogPosition)>;
 
   /// The references must outlive the applier.
-  LogApplier(AppliedState& state, LogWriter& log, SpaceMonitor& space, RetireHook retire_operation)
-      : state_(state), log_(log), space_(space), retire_operation_(std::move(retire_operation)) {}
+  LogApplier(AppliedState& state, LogWriter& log, SpaceMonitor& space, RetireHook retire_operation,
+             bool has_threads)
+      : state_(state),
+        log_(log),
+        space_(space),
+        retire_operation_(std::move(retire_operation)),
+        write_queue_("store-write", has_threads ? 1 : 0) {}
 
   /// Applies one batch, of about `max_size` bytes at most. Returns whether to call it again at
   /// once.
@@ -25,6 +30,7 @@ class LogApplier {
   const RetireHook retire_operation_;
   std::vector<Frame> unpublished_frames_;  ///< Applied, but their blocks could not be written.
   uint64_t merge_bytes_ = 0;               ///< Reserved for those frames.
+  TaskQueue write_queue_;
 };
 
 }  // namespace rangefs

@@ -97,9 +97,9 @@ std::vector<LocatedBlock> RetainedBlocks::list_bases(FileId file_id,
   return bases;
 }
 
-void RetainedBlocks::encode_checkpoint(XdrWriter& writer, bool is_full) {
+void RetainedBlocks::encode_checkpoint(XdrWriter& writer, CheckpointScope& scope) {
   const size_t start_size = writer.get_size();
-  records_.encode_checkpoint(writer, is_full, std::ref(writer),
+  records_.encode_checkpoint(writer, scope, std::ref(writer),
                              [](const RetainedRecord& record) { return std::span{record.mask}; });
   const bool has_only_end_marker = writer.get_size() == start_size + sizeof(uint32_t);
   if (has_only_end_marker) writer.truncate(start_size);

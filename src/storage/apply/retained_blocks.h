@@ -67,7 +67,7 @@ class RetainedBlocks {
                                                      const LocatedBlock& block) const;
 
   /// Encodes nothing if there is no record and no erasure to encode.
-  void encode_checkpoint(XdrWriter& writer, bool is_full);
+  void encode_checkpoint(XdrWriter& writer, CheckpointScope& scope);
   void decode_checkpoint(XdrReader& reader);
 
  private:

@@ -8,6 +8,10 @@ namespace {
 /// For the pool's next file, and for a new file of checkpoint records.
 constexpr uint64_t kMinAvailableFileCount = 16;
 
+/// Overwrites may take this fraction of the used blocks beyond the limit for growth: a file's index
+/// keeps the blocks that its newest pointers replace. See journal/design/storage/quotas.md.
+constexpr uint64_t kUsedBytesPerOverwriteByte = 32;
+
 constexpr uint64_t subtract_saturating(uint64_t left, uint64_t right) {
   return left - std::min(left, right);
 }
@@ -32,7 +36,7 @@ void SpaceMonitor::add_pending_operation(const Operation& operation) {
 }
 
 void SpaceMonitor::remove_pending_operation(const Operation& operation) {
-  pending_bytes_ -= estimate_pool_bytes(operation);
+  if ((pending_bytes_ -= estimate_pool_bytes(operation)) == 0) pending_growth_bytes_ = 0;
 }
 
 uint64_t SpaceMonitor::reserve_merge_space() {
@@ -90,7 +94,6 @@ void SpaceMonitor::refresh_space(bool is_between_batches) {
   }
   const uint64_t disk_bytes = subtract_saturating(growth_bytes + unused_bytes, reserve_bytes_);
   const uint64_t permitted_bytes = subtract_saturating(limit_bytes_, used_bytes);
-  available_bytes_ = std::min(disk_bytes, permitted_bytes);
   const uint64_t usable_bytes = growth_bytes + pool_free_bytes;
   usable_bytes_ =
       std::min(usable_bytes, std::min(usable_bytes, permitted_bytes) + reserve_bytes_ / 2);
@@ -98,16 +101,28 @@ void SpaceMonitor::refresh_space(bool is_between_batches) {
   state_.counters.may_grow_pool = growth_bytes >= std::max(pool_free_bytes, 4 * reserve_bytes_);
   const bool is_disk_full = error_count_ > 0 || !*has_reserve_ || disk_bytes == 0 ||
                             available_file_count_ < kMinAvailableFileCount;
-  is_at_limit_ = permitted_bytes == 0 && !is_disk_full;
-  const bool is_out_of_space = is_disk_full || is_at_limit_;
-  if (is_out_of_space_.exchange(is_out_of_space) == is_out_of_space) return;
-  log_.set_out_of_space(is_out_of_space);
+  const bool is_out_of_space = is_disk_full || permitted_bytes == 0;
+  const uint64_t overwrite_bytes = reserve_bytes_ / 8 + used_bytes / kUsedBytesPerOverwriteByte;
+  // The estimate varies by about a write while the pool is prepared. That alone must not end a
+  // refusal, because the next write would begin it again.
+  const uint64_t min_bytes = overwrite_bytes + (refuses_growth() ? reserve_bytes_ / 16 : 0);
+  const uint64_t free_bytes = is_disk_full ? 0 : std::min(disk_bytes, permitted_bytes);
+  const uint64_t available_bytes = free_bytes > min_bytes ? free_bytes - overwrite_bytes : 0;
+  is_at_limit_ = available_bytes == 0 && !is_disk_full && disk_bytes > min_bytes;
+  const bool refused_growth = available_bytes_.exchange(available_bytes) == 0;
+  if (is_out_of_space_.exchange(is_out_of_space) != is_out_of_space) {
+    log_.set_out_of_space(is_out_of_space);
+  } else if (refused_growth == refuses_growth()) {
+    return;
+  }
+  const char* const refused_writes = is_out_of_space ? "writes" : "writes other than overwrites";
   if (is_at_limit_) {
-    spdlog::error("no in-sync standby has space for more than {} bytes: refusing writes",
-                  limit_bytes_.load());
-  } else if (is_out_of_space) {
-    spdlog::error("{} is out of space (available_bytes={}, available_inodes={}): refusing writes",
-                  disk.get_name(), unallocated_bytes_.load(), available_file_count_.load());
+    spdlog::error("no in-sync standby has space for more than {} bytes: refusing {}",
+                  limit_bytes_.load(), refused_writes);
+  } else if (refuses_growth()) {
+    spdlog::error("{} is out of space (available_bytes={}, available_inodes={}): refusing {}",
+                  disk.get_name(), unallocated_bytes_.load(), available_file_count_.load(),
+                  refused_writes);
   } else {
     spdlog::info("{} has space again: accepting writes", disk.get_name());
   }
@@ -130,7 +145,7 @@ bool SpaceMonitor::handle_write_error(const IoError& error) {
 }
 
 SpaceUsage SpaceMonitor::get_space_usage() const {
-  const uint64_t available_bytes = is_out_of_space_ ? 0 : available_bytes_.load();
+  const uint64_t available_bytes = available_bytes_;
   return {.total_bytes = total_bytes_,
           .available_bytes = available_bytes,
           // A file takes no inode of the file system, and less than a block until it has data.

@@ -7,7 +7,8 @@ namespace rangefs {
 
 /// Decides when writes are refused for lack of space. They are refused well before the disk is
 /// full. If another program fills it anyway, releasing the reserve lets acknowledged writes, and
-/// the deletions queued behind them, reach the block pool. Thread-safe.
+/// the deletions queued behind them, reach the block pool. Growth, which is a new file or a write
+/// to a hole, is refused earlier than an overwrite, whose new block replaces another. Thread-safe.
 class SpaceMonitor {
  public:
   /// `state` and `log` must outlive the monitor.
@@ -28,6 +29,8 @@ class SpaceMonitor {
   /// Call when an operation on data is logged, and when it is applied and the space is refreshed.
   void add_pending_operation(const Operation& operation);
   void remove_pending_operation(const Operation& operation);
+  /// Call after `add_pending_operation`, with the size of the holes that a write fills.
+  void add_pending_growth(uint64_t byte_count) { pending_growth_bytes_ += byte_count; }
   /// Sets aside, for the index merges of one batch, half of the space that no logged operation
   /// needs. Returns its size, which `release_merge_space` must get after the next refresh.
   uint64_t reserve_merge_space();
@@ -39,11 +42,13 @@ class SpaceMonitor {
     return pending_bytes_ + reserve_bytes_ / 4 > usable_bytes_;
   }
   /// Whether the pool is overcommitted until those are applied, or a checkpoint or the end of a
-  /// view frees blocks.
+  /// view frees blocks; or their growth may reach the space that is kept for overwrites.
   [[nodiscard]] bool must_writes_wait() const {
-    return is_overcommitted() &&
-           (pending_bytes_ > 0 || !is_out_of_space_ || state_.counters.may_have_view_blocks);
+    return std::min<uint64_t>(pending_growth_bytes_, pending_bytes_) > available_bytes_ ||
+           (is_overcommitted() &&
+            (pending_bytes_ > 0 || !is_out_of_space_ || state_.counters.may_have_view_blocks));
   }
+  [[nodiscard]] bool refuses_growth() const { return available_bytes_ == 0; }
   [[nodiscard]] bool is_out_of_space() const { return is_out_of_space_; }
   /// Whether a write has failed even without the reserve.
   [[nodiscard]] bool is_stalled() const { return error_count_ > 1; }
@@ -71,9 +76,10 @@ class SpaceMonitor {
   std::atomic<uint64_t> total_bytes_ = 0;
   std::atomic<uint64_t> unallocated_bytes_ = 0;
   std::atomic<uint64_t> spare_bytes_ = 0;
-  std::atomic<uint64_t> available_bytes_ = 0;  ///< `spare_bytes_` after the next checkpoint.
-  std::atomic<uint64_t> usable_bytes_ = 0;     ///< For new blocks, without the reserve.
+  std::atomic<uint64_t> available_bytes_ = UINT64_MAX;  ///< For growth, after the next checkpoint.
+  std::atomic<uint64_t> usable_bytes_ = 0;              ///< For new blocks, without the reserve.
   std::atomic<uint64_t> pending_bytes_ = 0;
+  std::atomic<uint64_t> pending_growth_bytes_ = 0;  ///< Since `pending_bytes_` was last 0.
   std::atomic<uint64_t> capacity_bytes_ = 0;
   std::atomic<uint64_t> limit_bytes_ = UINT64_MAX;
   std::atomic<bool> is_at_limit_ = false;

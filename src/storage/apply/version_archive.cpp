@@ -8,6 +8,7 @@ namespace {
 
 /// Above the number of files that a restore or a check reads at once.
 constexpr size_t kMaxCachedCount = 48;
+constexpr uint64_t kMaxTailFactor = 3;
 constexpr uint64_t kMinSlackBlockCount = 4 * BlockAllocator::kRegionBlockCount;
 
 tl::unexpected<IoError> make_history_error(FileId file_id,
@@ -106,16 +107,22 @@ IoResult<VersionArchive::Append> VersionArchive::encode_append(FileId file_id,
   HistoryHead& next = append.head;
   append.first_index = next.size / kBlockSize;
   const uint64_t block_offset = append.first_index * kBlockSize;
-  const auto block = read_bytes(file_id, next, block_offset);
-  RANGEFS_RETURN_IF_ERROR(block);
-  // An append reads one block, so its records cannot depend on any that start before it.
-  if (next.tail_offset < block_offset) next.tail_offset = next.size;
+  // An append reads the records that it depends on. One that depends on none has a whole block
+  // map, so a long map may depend on more than the last block.
+  const uint64_t map_size =
+      versions.maps.empty() ? 0 : estimate_encoded_size(versions.maps.front().value);
+  if (next.tail_offset < block_offset && next.size - next.tail_offset > kMaxTailFactor * map_size) {
+    next.tail_offset = next.size;
+  }
+  const uint64_t read_offset = std::min(next.tail_offset, block_offset);
+  const auto bytes = read_bytes(file_id, next, read_offset);
+  RANGEFS_RETURN_IF_ERROR(bytes);
   HistoryCodec codec;
   if (FileHistory tail; !codec.decode_versions(
-          file_id, std::string_view{*block}.substr(next.tail_offset - block_offset), tail)) {
+          file_id, std::string_view{*bytes}.substr(next.tail_offset - read_offset), tail)) {
     return make_history_error(file_id);
   }
-  append.bytes.append_bytes(*block);
+  append.bytes.append_bytes(std::string_view{*bytes}.substr(block_offset - read_offset));
   codec.encode_versions(versions, append.bytes);
   next.size = block_offset + append.bytes.get_size();
   const size_t padding_size = round_up_to_block(next.size) - next.size;
@@ -178,12 +185,12 @@ void VersionArchive::discard_rows() {
   }
 }
 
-void VersionArchive::encode_checkpoint(XdrWriter& record, bool is_full) {
+void VersionArchive::encode_checkpoint(XdrWriter& record, CheckpointScope& scope) {
   record(Sweep{sweep.next_file_id, sweep.is_due || !postponed_sweeps.empty()});
   heads_.encode_checkpoint(
-      record, is_full, [&](const SharedHistoryHead& head) { record(*head); },
+      record, scope, [&](const SharedHistoryHead& head) { record(*head); },
       [](const SharedHistoryHead& head) { return std::span{head->blocks.recent_entries}; });
-  allocator.encode_checkpoint(record, is_full);
+  allocator.encode_checkpoint(record, scope);
 }
 
 void VersionArchive::decode_checkpoint(XdrReader& reader) {

@@ -75,7 +75,7 @@ class VersionArchive {
   /// Discards the rows of every history.
   void discard_rows();
 
-  void encode_checkpoint(XdrWriter& record, bool is_full);
+  void encode_checkpoint(XdrWriter& record, CheckpointScope& scope);
   void decode_checkpoint(XdrReader& reader);
 
   BlockAllocator allocator;

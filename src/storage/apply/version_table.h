@@ -2,9 +2,11 @@
 
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <map>
 
+#include "storage/blocks/checkpoint_scope.h"
 #include "storage/format.h"
 
 namespace rangefs {
@@ -72,6 +74,10 @@ class VersionTable {
   using Versions = std::map<VersionKey, Version>;
   using Entry = typename Versions::value_type;
 
+  /// No section of a checkpoint starts with this word, so another encoding can precede one.
+  static constexpr uint32_t kUnusedRecordKind = 3;
+  static constexpr size_t kPrefetchCount = 32;  ///< Versions that are loaded together.
+
   /// The versions of one key are consecutive, oldest first.
   [[nodiscard]] const Versions& get_versions() const { return versions_; }
   [[nodiscard]] const absl::btree_set<VersionKey>& get_old_keys() const { return old_keys_; }
@@ -103,6 +109,20 @@ class VersionTable {
     return is_found ? &*entry : nullptr;
   }
 
+  /// Starts to load the current versions of `keys` into the processor's cache, so that their misses
+  /// overlap. `get_contents` is that of `encode_checkpoint`.
+  template <typename ContentsGetter>
+  void prefetch_versions(std::span<const MetadataKey> keys,
+                         const ContentsGetter& get_contents) const {
+    absl::InlinedVector<const Version*, kPrefetchCount> versions;
+    for (const MetadataKey& key : keys) current_entries_.prefetch(get_hash_key(key));
+    for (const MetadataKey& key : keys) {
+      const auto current = current_entries_.find(get_hash_key(key));
+      if (current != current_entries_.end()) versions.push_back(&current->second->second);
+    }
+    prefetch_contents(versions, get_contents);
+  }
+
   /// Visits the versions of `key`, newest first.
   template <typename Visitor>
   void visit_versions(const MetadataKey& key, const Visitor& visitor) const {
@@ -123,6 +143,20 @@ class VersionTable {
     if (stored.change_number != 0) return;
     changes_.push_back({key, &stored});
     stored.change_number = changes_.size();
+  }
+
+  /// Changes the current version of `key`, if there is one, without tracking that. Returns whether
+  /// the next record of changes lacks the change, so that the caller must encode it.
+  template <typename Updater>
+  bool update_version(const MetadataKey& key, LogPosition start_position, const Updater& update) {
+    const auto current = current_entries_.find(get_hash_key(key));
+    if (current == current_entries_.end()) return false;
+    Version& version = current->second->second;
+    version.start_position = start_position;
+    value_bytes_ -= estimate_encoded_size(version.value);
+    update(version.value);
+    value_bytes_ += estimate_encoded_size(version.value);
+    return version.change_number == 0;
   }
 
   void erase_version(VersionKey key) {
@@ -154,29 +188,24 @@ class VersionTable {
     return &current->second;
   }
 
-  /// Encodes the versions that have changed since the previous call, or all. `get_contents` returns
-  /// the memory, besides the value's own, that `encode` is going to read.
+  /// `get_contents` returns the memory, besides the value's own, that `encode` is going to read.
   template <typename Encoder, typename ContentsGetter>
-  void encode_checkpoint(XdrWriter& writer, bool is_full, const Encoder& encode,
+  void encode_checkpoint(XdrWriter& writer, CheckpointScope& scope, const Encoder& encode,
                          const ContentsGetter& get_contents) {
-    if (is_full) {
+    if (scope.kind == CheckpointScope::Kind::kSlice) return encode_slice(writer, scope, encode);
+    if (scope.kind == CheckpointScope::Kind::kEverything) {
       changes_.clear();
       for (auto& [key, version] : versions_) changes_.push_back({key, &version});
     }
     // The apply thread waits meanwhile. In batches, the cache misses of the versions overlap.
-    constexpr size_t kBatchSize = 32;
     for (std::span<const Change> rest = changes_; !rest.empty();) {
-      const auto batch = rest.first(std::min(rest.size(), kBatchSize));
+      const auto batch = rest.first(std::min(rest.size(), kPrefetchCount));
       rest = rest.subspan(batch.size());
-      std::array<std::span<const std::byte>, kBatchSize> contents;
-      for (size_t index = 0; index < batch.size(); ++index) {
-        if (const Version* version = batch[index].version)
-          contents[index] = std::as_bytes(get_contents(version->value));
+      absl::InlinedVector<const Version*, kPrefetchCount> versions;
+      for (const Change& change : batch) {
+        if (change.version != nullptr) versions.push_back(change.version);
       }
-      for (const auto bytes : contents) {
-        for (size_t offset = 0; offset < bytes.size(); offset += 64)
-          __builtin_prefetch(&bytes[offset]);
-      }
+      prefetch_contents(versions, get_contents);
       for (const auto& [key, version] : batch) {
         if (version == nullptr) {
           writer(RecordKind::kErasure, key);
@@ -193,16 +222,31 @@ class VersionTable {
 
   template <typename Decoder>
   void decode_checkpoint(XdrReader& reader, const Decoder& decode) {
-    for (RecordKind kind{}; reader(kind) && kind != RecordKind::kEnd;) {
-      const auto key = reader.read_value<VersionKey>();
-      if (kind == RecordKind::kErasure) {
-        erase_version(key);
-        continue;
+    std::vector<std::pair<RecordKind, KeyedVersion<Value>>> batch;
+    absl::InlinedVector<MetadataKey, kPrefetchCount> keys;
+    for (RecordKind kind = RecordKind::kVersion; kind != RecordKind::kEnd;) {
+      while (batch.size() < kPrefetchCount && reader(kind) && kind != RecordKind::kEnd) {
+        KeyedVersion<Value> version{reader.read_value<VersionKey>()};
+        if (kind != RecordKind::kErasure) {
+          reader(version.start_position);
+          version.value = decode();
+        }
+        keys.push_back(version.key.key);
+        batch.emplace_back(kind, std::move(version));
       }
-      const auto start_position = reader.read_value<LogPosition>();
-      Version& stored = insert_entry(key);
-      stored.start_position = start_position;
-      set_value(stored, decode());
+      prefetch_versions(keys, [](const Value&) { return std::span<const char>{}; });
+      for (auto& [record_kind, version] : batch) {
+        if (record_kind == RecordKind::kErasure) {
+          erase_version(version.key);
+          continue;
+        }
+        Version& stored = insert_entry(version.key);
+        stored.start_position = version.start_position;
+        set_value(stored, std::move(version.value));
+      }
+      batch.clear();
+      keys.clear();
+      if (!reader.is_valid()) break;
     }
     changes_.clear();
   }
@@ -214,6 +258,35 @@ class VersionTable {
     Version* version = nullptr;  ///< Null if it was erased.
   };
   using HashKey = std::tuple<MetadataTable, uint64_t, uint64_t>;
+
+  template <typename ContentsGetter>
+  static void prefetch_contents(std::span<const Version* const> versions,
+                                const ContentsGetter& get_contents) {
+    // The processor continues a longer sequence by itself.
+    constexpr size_t kMaxPrefetchBytes = 512;
+    absl::InlinedVector<std::span<const std::byte>, kPrefetchCount> contents;
+    for (const Version* version : versions) __builtin_prefetch(version);
+    for (const Version* version : versions) {
+      contents.push_back(std::as_bytes(get_contents(version->value)));
+    }
+    for (const auto bytes : contents) {
+      for (size_t offset = 0; offset < std::min(bytes.size(), kMaxPrefetchBytes); offset += 64) {
+        __builtin_prefetch(&bytes[offset]);
+      }
+    }
+  }
+
+  template <typename Encoder>
+  void encode_slice(XdrWriter& writer, CheckpointScope& scope, const Encoder& encode) {
+    if (scope.is_first_slice) next_slice_key_ = VersionKey{{}, 0};
+    auto entry = next_slice_key_ ? versions_.lower_bound(*next_slice_key_) : versions_.end();
+    for (; entry != versions_.end() && scope.has_room(writer); ++entry) {
+      writer(RecordKind::kVersion, entry->first, entry->second.start_position);
+      encode(entry->second.value);
+    }
+    next_slice_key_ = entry != versions_.end() ? std::optional{entry->first} : std::nullopt;
+    writer(RecordKind::kEnd);
+  }
 
   static HashKey get_hash_key(const MetadataKey& key) { return {key.table, key.id, key.child_id}; }
 
@@ -246,6 +319,7 @@ class VersionTable {
   absl::btree_set<VersionKey> old_keys_;  ///< Of the versions that are not current.
   /// Since the last checkpoint. A key that was erased and put again has both changes, in order.
   std::vector<Change> changes_;
+  std::optional<VersionKey> next_slice_key_;  ///< Nothing after the last slice.
   uint64_t preserved_count_ = 0;
   uint64_t value_bytes_ = 0;  ///< By `estimate_encoded_size`, which is 0 for an empty value.
 };

@@ -111,7 +111,7 @@ struct BlockMap {
   /// Recent entries move into the tree together, which shares the cost of its nodes. These are
   /// the bounds of the limit on their number.
   static constexpr size_t kMinRecentLimit = 32;
-  static constexpr size_t kMaxRecentLimit = 256;
+  static constexpr size_t kMaxRecentLimit = 320;
 
   uint32_t root_level = 1;
   BlockPointer root;
@@ -132,7 +132,9 @@ struct BlockMap {
         recent_entries.empty()
             ? 0
             : (recent_entries.back().index - recent_entries.front().index) / IndexNode::kChildCount;
-    return entry_count > std::clamp(kEntriesPerLeaf * leaf_count, kMinRecentLimit, max_count);
+    const size_t limit = std::min(kEntriesPerLeaf * leaf_count, max_count);
+    // Up to two fifths less, at random. Files that are updated alike would otherwise merge at once.
+    return entry_count > std::max(limit - root.checksum % (limit * 2 / 5 + 1), kMinRecentLimit);
   }
   [[nodiscard]] bool is_valid() const {
     return root_level >= 1 && root_level <= kMaxTreeLevel && legacy_size <= Store::kMaxFileSize;

@@ -44,7 +44,7 @@ BlockPointer TreeEditor::store_node(IndexNode& node, LogPosition min_change) {
   for (size_t index = 0; index < IndexNode::kChildCount; ++index) {
     change = std::max(change, node.get_child(index).change);
   }
-  return writer_.store_block(node.get_bytes(), change);
+  return writer_.store_block(node.get_bytes(), change, BlockKind::kNode);
 }
 
 void TreeEditor::grow_tree(uint64_t end_index) {

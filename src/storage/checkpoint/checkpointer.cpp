@@ -1,5 +1,9 @@
 #include "storage/checkpoint/checkpointer.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include <future>
+
 namespace rangefs {
 namespace {
 
@@ -7,10 +11,17 @@ namespace {
 constexpr uint64_t kMaxCheckpointIntervalBytes = uint64_t{64} << 20;
 /// Deletions release much and log little.
 constexpr uint64_t kMaxReleasedBytes = uint64_t{1} << 30;
+
+/// On a full disk a deletion needs a checkpoint soon, or a restart would replay the writes that
+/// filled it.
+uint64_t get_max_released_bytes(const SpaceMonitor& space) {
+  return space.is_out_of_space() ? 0 : std::min(space.get_spare_bytes() / 2, kMaxReleasedBytes);
+}
 constexpr uint64_t kWriteBackIntervalBytes = uint64_t{1} << 20;
 /// A checkpoint frees only what was applied when it began, but has to write everything. It
 /// therefore begins when writeback has come this close to the applied offset.
 constexpr uint64_t kMaxCheckpointBacklogBytes = uint64_t{16} << 20;
+constexpr std::chrono::milliseconds kBacklogPollInterval{1};
 
 }  // namespace
 
@@ -20,25 +31,23 @@ Checkpointer::Checkpointer(AppliedState& state, LogWriter& log, SpaceMonitor& sp
       log_(log),
       space_(space),
       has_threads_(has_threads),
-      written_back_offset_(log.get_progress().checkpoint_offset) {
+      written_back_offset_(log.get_progress().checkpoint_offset),
+      compactor_(state),
+      write_back_queue_("store-writeback", has_threads ? 1 : 0) {
   update_write_limit();
 }
 
-// Beyond half of the log, writers advance at a quarter of the speed of writeback, which catches up
-// with them at two thirds. They slow down instead of stopping for a whole checkpoint. The room up
-// to three quarters carries them through the checkpoint's syncs, and the rest is left to namespace
-// changes and recovery records, so that an OPEN never waits.
 void Checkpointer::update_write_limit() {
-  const LogProgress progress = log_.get_progress();
-  const uint64_t start_offset = progress.checkpoint_offset;
-  const uint64_t capacity = log_.get_file().get_capacity();
-  const uint64_t max_limit = start_offset + capacity / 4 * 3;
+  const LogProgress log_progress = log_.get_progress();
+  const WriteLimit::Progress progress{.capacity = log_.get_file().get_capacity(),
+                                      .checkpoint_offset = log_progress.checkpoint_offset,
+                                      .written_back_offset = written_back_offset_,
+                                      .replay_end_offset = log_progress.replay_end_offset,
+                                      .end_offset = log_progress.end_offset,
+                                      .is_committing = is_committing_};
   // Without threads, there is no writeback before the checkpoint.
-  if (is_committing_ || !has_threads_) return log_.set_write_limit(max_limit);
-  // After a restart, writes resume before the replayed frames have been applied.
-  const uint64_t base_limit =
-      std::max(start_offset + capacity / 2, progress.replay_end_offset + capacity / 16);
-  log_.set_write_limit(std::min(base_limit + (written_back_offset_ - start_offset) / 4, max_limit));
+  log_.set_write_limit(has_threads_ ? write_limit_.update_limit(progress)
+                                    : WriteLimit::get_max_offset(progress));
 }
 
 Checkpointer::Request Checkpointer::request_checkpoint() {
@@ -75,8 +84,7 @@ bool Checkpointer::is_checkpoint_due(const LogProgress& progress) {
          file.get_checkpoint_capacity(progress.applied_offset) != capacity ||
          progress.applied_offset >=
              progress.checkpoint_offset + std::min(kMaxCheckpointIntervalBytes, capacity / 4) ||
-         state_.counters.released_bytes >
-             (space_.is_out_of_space() || space_.get_spare_bytes() == 0 ? 0 : kMaxReleasedBytes);
+         state_.counters.released_bytes > get_max_released_bytes(space_);
 }
 
 bool Checkpointer::has_work() {
@@ -109,12 +117,42 @@ void Checkpointer::write_back_blocks() {
   advance_offset(1);
 }
 
+uint64_t Checkpointer::get_backlog_size() {
+  const uint64_t applied_offset = log_.get_progress().applied_offset;
+  return applied_offset - std::min(applied_offset, written_back_offset_.load());
+}
+
+template <typename Task>
+auto Checkpointer::run_beside_write_back(const Task& task) {
+  std::promise<void> completion;
+  const auto write_back =
+      std::make_shared<std::packaged_task<void()>>([this, completed = completion.get_future()] {
+        for (Duration pause{}; completed.wait_for(pause) == std::future_status::timeout;) {
+          const bool has_backlog = get_backlog_size() >= kWriteBackIntervalBytes;
+          if (has_backlog) write_back_blocks();
+          pause = has_backlog ? Duration{} : kBacklogPollInterval;
+        }
+      });
+  const absl::Cleanup end_write_back = [&, ended = write_back->get_future()] {
+    completion.set_value();
+    write_back_queue_.run_task();  // If the thread has not begun it, it returns at once.
+    ended.wait();
+  };
+  write_back_queue_.queue_task([write_back] { (*write_back)(); });
+  return task();
+}
+
 IoResult<> Checkpointer::prepare_checkpoint() {
   write_back_blocks();
+  const uint64_t full_bytes = state_.counters.next_full_record_bytes;
   const bool may_compact =
-      space_.get_unallocated_bytes() > state_.counters.next_full_record_bytes / 4 * 5;
-  auto checkpoint = state_.encode_checkpoint(may_compact, [&](LogAnchor& anchor) {
-    anchor.log_bytes = log_.get_file().get_checkpoint_capacity(anchor.log_offset);
+      !compactor_.is_active() && space_.get_unallocated_bytes() > full_bytes / 4 * 5;
+  const bool needs_slices = full_bytes > state_.slice_bytes;
+  if (may_compact && needs_slices && state_.is_compaction_due()) compactor_.start();
+  auto checkpoint = run_beside_write_back([&] {
+    return state_.encode_checkpoint(may_compact && !needs_slices, [&](LogAnchor& anchor) {
+      anchor.log_bytes = log_.get_file().get_checkpoint_capacity(anchor.log_offset);
+    });
   });
   RANGEFS_RETURN_IF_ERROR(checkpoint);
   pending_checkpoint_ = std::move(*checkpoint);
@@ -132,9 +170,11 @@ bool Checkpointer::run_checkpoint() {
     if (log_.get_failure() || !may_commit()) return true;
   }
   if (!may_commit()) return false;
-  const auto committed = state_.commit_checkpoint(*pending_checkpoint_);
+  const auto committed =
+      run_beside_write_back([&] { return state_.commit_checkpoint(*pending_checkpoint_); });
   if (!committed) return space_.handle_write_error(committed.error());
   const LogAnchor anchor = pending_checkpoint_->anchor;
+  handle_compaction_result(compactor_.add_checkpoint(pending_checkpoint_->record.get_bytes()));
   pending_checkpoint_.reset();
   is_committing_ = false;
   written_back_offset_ = std::max(written_back_offset_.load(), anchor.log_offset);
@@ -146,14 +186,36 @@ bool Checkpointer::run_checkpoint() {
   return true;
 }
 
+// Without space or descriptors, a later checkpoint starts the compaction again.
+void Checkpointer::handle_compaction_result(const IoResult<>& result) {
+  if (!result && result.error().kind != IoErrorKind::kNoSpace &&
+      result.error().kind != IoErrorKind::kWouldBlock) {
+    log_.report_failure(result.error());
+  }
+}
+
+bool Checkpointer::run_compaction() {
+  if (pending_checkpoint_ || !compactor_.has_more_slices() || log_.get_failure()) return false;
+  handle_compaction_result(run_beside_write_back([&] { return compactor_.stage_slice(); }));
+  if (compactor_.is_active() && !compactor_.has_more_slices()) request_checkpoint();
+  return true;
+}
+
 bool Checkpointer::run_step() {
+  if (const auto start_time = std::exchange(idle_start_time_, std::nullopt)) {
+    write_limit_.add_idle_time(BootClock::now() - *start_time);
+    update_write_limit();
+  }
+  const bool has_compacted = run_compaction();
   const LogProgress progress = log_.get_progress();
-  const uint64_t backlog_size =
-      progress.applied_offset - std::min(progress.applied_offset, written_back_offset_.load());
+  const uint64_t backlog_size = get_backlog_size();
   if ((backlog_size < kMaxCheckpointBacklogBytes || is_requested(progress)) && run_checkpoint()) {
     return true;
   }
-  if (backlog_size < kWriteBackIntervalBytes) return false;
+  if (backlog_size < kWriteBackIntervalBytes) {
+    if (!has_compacted) idle_start_time_ = BootClock::now();
+    return has_compacted;
+  }
   write_back_blocks();
   return true;
 }

@@ -1,6 +1,9 @@
 #pragma once
 
 #include "storage/apply/space_monitor.h"
+#include "storage/checkpoint/compactor.h"
+#include "storage/checkpoint/write_limit.h"
+#include "storage/worker.h"
 
 namespace rangefs {
 
@@ -22,7 +25,9 @@ class Checkpointer {
 
   /// Writes a checkpoint if one is due.
   bool run_checkpoint();
-  /// Writes a checkpoint or writes back blocks, whichever is more urgent.
+  /// Takes one step of a compaction of the checkpoint records, if one has started.
+  bool run_compaction();
+  /// That, and a checkpoint or writeback, whichever is more urgent.
   bool run_step();
 
   // Thread-safe.
@@ -42,6 +47,12 @@ class Checkpointer {
   [[nodiscard]] bool may_commit();
   void update_write_limit();
   void write_back_blocks();
+  /// The log that is applied, but whose blocks are not written back.
+  [[nodiscard]] uint64_t get_backlog_size();
+  /// Runs `task`, which must not use the write limit, while another thread continues the writeback.
+  template <typename Task>
+  auto run_beside_write_back(const Task& task);
+  void handle_compaction_result(const IoResult<>& result);
   /// Encodes `pending_checkpoint_`, and syncs its blocks.
   IoResult<> prepare_checkpoint();
 
@@ -54,10 +65,14 @@ class Checkpointer {
   std::atomic<bool> is_committing_ = false;
   /// An estimate while writeback is in progress.
   std::atomic<uint64_t> written_back_offset_;
+  Compactor compactor_;
+  WriteLimit write_limit_;
+  std::optional<TimePoint> idle_start_time_;
 
   std::mutex request_mutex_;
   Request request_;
   Request forced_request_;
+  TaskQueue write_back_queue_;
 };
 
 }  // namespace rangefs

@@ -6,9 +6,6 @@
 namespace rangefs {
 namespace {
 
-/// The least slack of the block pool, in write buffers.
-constexpr uint64_t kMinSlackFactor = 32;
-
 IoResult<> check_disk_is_empty(Disk& disk) {
   const auto mark = disk.read_log_mark();
   RANGEFS_RETURN_IF_ERROR(mark);
@@ -54,8 +51,7 @@ IoResult<> replay_frames(AppliedState& state, LogPosition max_position,
 }  // namespace
 
 std::unique_ptr<AppliedState> make_empty_state(Disk& disk, const StoreOptions& options) {
-  return std::make_unique<AppliedState>(disk, kMinSlackFactor * options.write_buffer_bytes,
-                                        options.recent_entry_budget);
+  return std::make_unique<AppliedState>(disk, options);
 }
 
 IoResult<std::unique_ptr<AppliedState>> load_applied_state(Disk& disk,

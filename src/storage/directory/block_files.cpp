@@ -9,10 +9,10 @@
 namespace rangefs {
 namespace {
 
-/// A log sync waits behind one batch of writeback. Batches grow with the backlog.
+/// A log sync waits behind two batches of writeback. Batches grow with the backlog.
 constexpr uint64_t kMinWriteBackSize = 256 << 10;
-constexpr uint64_t kMaxWriteBackSize = 4 << 20;
-constexpr uint64_t kBatchesPerBacklog = 32;
+constexpr uint64_t kMaxWriteBackSize = 2 << 20;
+constexpr uint64_t kBatchesPerBacklog = 128;
 /// How far ahead a pool is prepared, once it has grown by as much since the start.
 constexpr uint64_t kPreparedSize = 8 << 20;
 constexpr uint64_t kPreparationStepSize = 512 << 10;
@@ -155,7 +155,7 @@ IoResult<> BlockFiles::write_blocks(uint64_t offset, std::string_view data) {
     RANGEFS_RETURN_IF_ERROR(file);
     const auto written = write_fully((*file)->descriptor.get(), offset % kFileSize, part);
     if (!written) return make_system_error(written.error(), "write", (*file)->path.native());
-    if ((*file)->mapping) residency_reader_.forget_blocks({offset, part.size()});
+    if ((*file)->mapping) residency_reader_.erase_blocks({offset, part.size()});
     (*file)->has_unsynced_writes = true;
     const std::lock_guard lock{mutex_};
     dirty_ranges_.push_back({offset, part.size()});
@@ -243,12 +243,11 @@ void BlockFiles::discard_blocks(DataExtent extent) {
   }
 }
 
-void BlockFiles::write_back_range(DataExtent range) {
+void BlockFiles::write_back_range(DataExtent range, unsigned flags) {
   const File& file = *find_file(range.offset);
   const std::lock_guard lock{write_back_mutex_};
   const auto written =
-      write_back_file(file.descriptor.get(), {range.offset % kFileSize, range.length},
-                      SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER);
+      write_back_file(file.descriptor.get(), {range.offset % kFileSize, range.length}, flags);
   if (!written) write_back_result_ = make_system_error(written.error(), "sync", file.path.native());
 }
 
@@ -263,6 +262,7 @@ void BlockFiles::write_back_blocks(Disk::ProgressCallback on_progress) {
   const uint64_t batch_size =
       std::clamp(total_size / kBatchesPerBacklog, kMinWriteBackSize, kMaxWriteBackSize);
   uint64_t completed_size = 0;
+  std::optional<DataExtent> previous_batch;
   for (auto range = ranges.begin(); range != ranges.end();) {
     on_progress(static_cast<double>(completed_size) / static_cast<double>(total_size));
     const uint64_t start_offset = range->offset;
@@ -274,8 +274,13 @@ void BlockFiles::write_back_blocks(Disk::ProgressCallback on_progress) {
       completed_size += range->length;
       end_offset = std::max(end_offset, range->offset + range->length);
     }
-    write_back_range({start_offset, end_offset - start_offset});
+    // The device writes the previous batch while the kernel prepares this one.
+    const DataExtent batch{start_offset, end_offset - start_offset};
+    write_back_range(batch, SYNC_FILE_RANGE_WRITE);
+    if (previous_batch) write_back_range(*previous_batch, SYNC_FILE_RANGE_WAIT_AFTER);
+    previous_batch = batch;
   }
+  if (previous_batch) write_back_range(*previous_batch, SYNC_FILE_RANGE_WAIT_AFTER);
 }
 
 IoResult<> BlockFiles::check_write_back() {

@@ -48,7 +48,8 @@ class BlockFiles {
   /// Whether a page of `range` is known to be absent from the page cache. Starts no I/O.
   bool is_uncached(const File& file, DataExtent range);
   IoResult<> read_file_part(uint64_t offset, std::span<char> output, ReadMode mode);
-  void write_back_range(DataExtent range);
+  /// `flags` are those of sync_file_range(2).
+  void write_back_range(DataExtent range, unsigned flags);
   /// Notes a write that has extended a file. Hold `mutex_`.
   void track_growth(DataExtent extent);
   /// Allocates a part of the file and of the page cache ahead of a growing pool. Returns whether it

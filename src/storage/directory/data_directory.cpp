@@ -10,6 +10,7 @@
 #include "storage/directory/legacy_directory.h"
 #include "storage/directory/overlay_disk.h"
 #include "storage/log/log_file.h"
+#include "storage/state_memory.h"
 
 namespace rangefs {
 namespace {
@@ -197,6 +198,10 @@ class DataDirectory final : public Disk {
     RANGEFS_RETURN_IF_ERROR(checkpoints_.replace_records(record));
     return legacy_ && legacy_->has_table() ? legacy_->remove_table() : IoResult<>{};
   }
+  IoResult<> stage_checkpoint(std::string_view record, bool is_first) override {
+    return checkpoints_.stage_record(record, is_first);
+  }
+  IoResult<> commit_staged_checkpoints() override { return checkpoints_.commit_staged_records(); }
   IoResult<> raise_format_version() override { return checkpoints_.raise_version(); }
   LegacyFiles* get_legacy_files() override { return legacy_.get(); }
 
@@ -313,6 +318,12 @@ IoResult<std::shared_ptr<Disk>> open_data_directory(const fs::path& path,
       path, std::move(*directory), std::move(*log), std::move(*log_mark), std::move(*log_mark_copy),
       std::move(*block_files), std::move(*history_files), std::move(legacy), options.is_read_only);
   return options.is_read_only ? make_overlay_disk(disk) : disk;
+}
+
+uint64_t estimate_state_memory(const fs::path& data_directory) {
+  std::error_code error;
+  const uint64_t metadata_size = fs::file_size(data_directory / kMetadataName, error);
+  return error ? 0 : metadata_size / 2 * 3;
 }
 
 bool has_earlier_format(const fs::path& data_directory) {

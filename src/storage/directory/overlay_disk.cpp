@@ -25,6 +25,7 @@ class OverlayDisk final : public Disk {
   IoResult<> read_log(uint64_t offset, std::span<char> output) override {
     return base_->read_log(offset, output);
   }
+  [[nodiscard]] bool is_read_only() const override { return true; }
   IoResult<> write_log(uint64_t /*offset*/, std::string_view /*data*/) override {
     return refuse_write();
   }
@@ -67,6 +68,10 @@ class OverlayDisk final : public Disk {
   }
   IoResult<> append_checkpoint(std::string_view /*record*/) override { return {}; }
   IoResult<> replace_checkpoints(std::string_view /*record*/) override { return {}; }
+  IoResult<> stage_checkpoint(std::string_view /*record*/, bool /*is_first*/) override {
+    return {};
+  }
+  IoResult<> commit_staged_checkpoints() override { return {}; }
   LegacyFiles* get_legacy_files() override { return base_->get_legacy_files(); }
 
  private:

@@ -54,7 +54,7 @@ IoResult<> ResidencyReader::load_blocks(uint64_t offset, std::span<char> output,
   return result;
 }
 
-void ResidencyReader::forget_blocks(DataExtent extent) {
+void ResidencyReader::erase_blocks(DataExtent extent) {
   const std::lock_guard lock{mutex_};
   for (uint64_t size = 0; size < extent.length; size += kBlockSize) {
     blocks_by_offset_.erase(extent.offset + size);

@@ -25,7 +25,7 @@ class ResidencyReader {
   IoResult<> load_blocks(uint64_t offset, std::span<char> output,
                          absl::FunctionRef<IoResult<>()> read_file);
   /// Call after a write.
-  void forget_blocks(DataExtent extent);
+  void erase_blocks(DataExtent extent);
   /// Returns false unless it has kept every block.
   bool read_blocks(uint64_t offset, std::span<char> output) const;
 

@@ -70,15 +70,16 @@ void DataReader::load_range(FileId file_id, uint64_t offset, size_t length) {
   failed_loads_[{file_id, offset}] = serial;
 }
 
-StoreResult<DataExtent> DataReader::find_data_range(FileId file_id, uint64_t offset,
-                                                    ReadMode mode) {
+StoreResult<DataExtent> DataReader::find_data_range(FileId file_id, uint64_t offset, ReadMode mode,
+                                                    uint64_t end_offset) {
   const auto file = files_.get_metadata(file_id);
   RANGEFS_RETURN_IF_ERROR(file);
   if (file->type != FileType::kRegular) {
     return tl::make_unexpected(get_data_access_error(file->type));
   }
-  if (offset >= file->size || file->space_used == 0) return DataExtent{};
-  const BlockRange range{offset / kBlockSize, count_blocks(file->size)};
+  end_offset = std::min(end_offset, file->size);
+  if (offset >= end_offset || file->space_used == 0) return DataExtent{};
+  const BlockRange range{offset / kBlockSize, count_blocks(end_offset)};
   auto changes = files_.list_buffered_changes(file_id, range.get_extent());
   changes.push_back({.extent = {range.end * kBlockSize, 0}});
   const SharedBlockMap map = applied_.files.find_published_map(file_id);
@@ -113,7 +114,15 @@ StoreResult<DataExtent> DataReader::find_data_range(FileId file_id, uint64_t off
   if (mode == ReadMode::kCachedOnly && result.get_count() >= kMaxExtentBlockCount) {
     result.end = range.end;
   }
-  return result.clip_extent(offset, file->size);
+  return result.clip_extent(offset, end_offset);
+}
+
+bool DataReader::has_data(FileId file_id, DataExtent range) {
+  const BlockRange blocks = BlockRange::cover_extent(range);
+  const auto data = find_data_range(file_id, blocks.first * kBlockSize, ReadMode::kCachedOnly,
+                                    blocks.end * kBlockSize);
+  return data && data->length > 0 &&
+         BlockRange::cover_extent(*data).get_count() == blocks.get_count();
 }
 
 uint64_t DataReader::get_lost_length(FileId file_id, uint64_t offset) {

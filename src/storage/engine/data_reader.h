@@ -19,7 +19,11 @@ class DataReader {
   IoResult<> read_file_blocking(FileId file_id, uint64_t offset, std::span<char> output);
   /// Blocks until the next `read_file` of the range can succeed, or will fail with kIo.
   void load_range(FileId file_id, uint64_t offset, size_t length);
-  StoreResult<DataExtent> find_data_range(FileId file_id, uint64_t offset, ReadMode mode);
+  /// Takes the file to end at `end_offset` at the latest.
+  StoreResult<DataExtent> find_data_range(FileId file_id, uint64_t offset, ReadMode mode,
+                                          uint64_t end_offset = UINT64_MAX);
+  /// Whether every block of the range may hold data. Does not wait for the disk.
+  [[nodiscard]] bool has_data(FileId file_id, DataExtent range);
   uint64_t get_lost_length(FileId file_id, uint64_t offset);
   /// Precondition: the store has passed through `since_change`.
   std::vector<DataExtent> list_changed_ranges(const FileMetadata& file, uint64_t since_change,

@@ -23,7 +23,19 @@ bool FileIndex::Directory::put_entry(const MetadataKey& key, const EntryRow& row
   return false;
 }
 
-bool FileIndex::put_row(Shard& shard, const MetadataKey& key, std::string_view value) {
+void FileIndex::set_extension(Inode& inode, ExtensionRow row) {
+  inode.metadata.acls = std::move(row.acls);
+  if (const auto previous = std::move(inode.extended_attributes)) {
+    extended_attributes_size_ -= get_charged_size(*previous);
+  }
+  if (row.extended_attributes.empty()) return;
+  extended_attributes_size_ += get_charged_size(row.extended_attributes);
+  inode.extended_attributes =
+      std::make_unique<ExtendedAttributes>(std::move(row.extended_attributes));
+}
+
+bool FileIndex::put_row(Shard& shard, const MetadataKey& key, std::string_view value,
+                        LogPosition position) {
   if (key.child_id == 0) {
     FileMetadata metadata;
     if (!decode_value(value, metadata) || metadata.file_id != key.id ||
@@ -39,13 +51,21 @@ bool FileIndex::put_row(Shard& shard, const MetadataKey& key, std::string_view v
     } else if (inode->second.metadata.type != metadata.type) {
       return false;
     }
-    inode->second.metadata = metadata;
+    if (metadata.size != inode->second.metadata.size) inode->second.size_position = position;
+    metadata.acls = std::move(inode->second.metadata.acls);
+    inode->second.metadata = std::move(metadata);
     return true;
   }
   const auto inode = shard.inodes.find(key.id);
   if (inode == shard.inodes.end()) return false;
   if (key.child_id == kSymlinkChildId) {
     inode->second.symlink_target = std::make_unique<std::string>(value);
+    return true;
+  }
+  if (key.child_id == kExtensionChildId) {
+    ExtensionRow extension;
+    if (!decode_value(value, extension)) return false;
+    set_extension(inode->second, std::move(extension));
     return true;
   }
   EntryRow row;
@@ -56,6 +76,7 @@ bool FileIndex::put_row(Shard& shard, const MetadataKey& key, std::string_view v
 void FileIndex::erase_row(Shard& shard, const MetadataKey& key) {
   const auto inode = shard.inodes.find(key.id);
   if (inode == shard.inodes.end()) return;
+  if (key.child_id == 0 || key.child_id == kExtensionChildId) set_extension(inode->second, {});
   if (key.child_id == 0) {
     shard.inodes.erase(inode);
     --file_count_;
@@ -87,7 +108,7 @@ bool FileIndex::apply_operation(const Operation& operation, LogPosition position
   Shard& shard = shards_[operation.key.id % kShardCount];
   const std::lock_guard lock{shard.mutex};
   if (operation.kind == OperationKind::kPutRow) {
-    return put_row(shard, operation.key, operation.bytes);
+    return put_row(shard, operation.key, operation.bytes, position);
   }
   if (operation.kind == OperationKind::kEraseRow) {
     erase_row(shard, operation.key);
@@ -103,6 +124,7 @@ void FileIndex::retire_operation(const Operation& operation, LogPosition positio
   const FileId file_id = operation.key.id;
   Shard& shard = shards_[file_id % kShardCount];
   const std::lock_guard lock{shard.mutex};
+  shard.retired_position = position;
   BufferedExtents& extents = shard.buffered_extents;
   auto extent = extents.upper_bound({file_id, operation.offset});
   while (extent != extents.end() && extent->first.first == file_id &&
@@ -163,6 +185,12 @@ StoreResult<std::string> FileIndex::read_symlink(FileId file_id) const {
                                  });
 }
 
+StoreResult<ExtendedAttributes> FileIndex::get_extended_attributes(FileId file_id) const {
+  return read_inode<ExtendedAttributes>(file_id, [](const Shard&, const Inode& inode) {
+    return inode.extended_attributes ? *inode.extended_attributes : ExtendedAttributes{};
+  });
+}
+
 StoreResult<ReadPlan> FileIndex::read_buffered_data(FileId file_id, uint64_t offset,
                                                     std::span<char> output) const {
   return read_inode<ReadPlan>(
@@ -171,11 +199,13 @@ StoreResult<ReadPlan> FileIndex::read_buffered_data(FileId file_id, uint64_t off
         if (metadata.type != FileType::kRegular) {
           return tl::make_unexpected(get_data_access_error(metadata.type));
         }
-        if (offset >= metadata.size) return ReadPlan{{0, true}};
+        if (offset >= metadata.size) return ReadPlan{{0, true, inode.size_position}};
         const size_t byte_count = std::min<uint64_t>(output.size(), metadata.size - offset);
         const uint64_t end_offset = offset + byte_count;
-        ReadPlan plan{{byte_count, end_offset == metadata.size}};
+        ReadPlan plan{{byte_count, end_offset == metadata.size, inode.size_position}};
+        LogPosition& position = plan.outcome.position;
         if (metadata.space_used == 0) {
+          position = metadata.change;
           std::fill_n(output.data(), byte_count, '\0');
           return plan;
         }
@@ -185,6 +215,7 @@ StoreResult<ReadPlan> FileIndex::read_buffered_data(FileId file_id, uint64_t off
              entry->second.start_offset < end_offset;
              ++entry) {
           const BufferedExtent& extent = entry->second;
+          position = std::max(position, extent.position);
           if (extent.start_offset > next_offset) {
             plan.disk_extents.push_back({next_offset, extent.start_offset - next_offset});
             next_offset = extent.start_offset;
@@ -200,6 +231,9 @@ StoreResult<ReadPlan> FileIndex::read_buffered_data(FileId file_id, uint64_t off
         }
         if (next_offset < end_offset) {
           plan.disk_extents.push_back({next_offset, end_offset - next_offset});
+        }
+        if (!plan.disk_extents.empty()) {
+          position = std::max(position, std::min(shard.retired_position, metadata.change));
         }
         return plan;
       });

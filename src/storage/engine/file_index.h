@@ -9,7 +9,7 @@
 #include <mutex>
 
 #include "storage/engine/link_index.h"
-#include "storage/format.h"
+#include "storage/extension_row.h"
 
 namespace rangefs {
 
@@ -49,6 +49,9 @@ class FileIndex {
                                                                      uint64_t cookie,
                                                                      size_t max_count) const;
   [[nodiscard]] StoreResult<std::string> read_symlink(FileId file_id) const;
+  [[nodiscard]] StoreResult<ExtendedAttributes> get_extended_attributes(FileId file_id) const;
+  /// The sum of `get_charged_size` over all files.
+  [[nodiscard]] uint64_t get_extended_attributes_size() const { return extended_attributes_size_; }
   [[nodiscard]] const LinkIndex& get_links() const { return links_; }
   /// Fills `output` except for the returned extents, whose contents in the block pool are current.
   [[nodiscard]] StoreResult<ReadPlan> read_buffered_data(FileId file_id, uint64_t offset,
@@ -78,8 +81,10 @@ class FileIndex {
 
   struct Inode {
     FileMetadata metadata;
+    LogPosition size_position = 0;         ///< Of the last change of the size since the start.
     std::unique_ptr<Directory> directory;  ///< Present exactly for directories.
     std::unique_ptr<std::string> symlink_target;
+    std::unique_ptr<ExtendedAttributes> extended_attributes;  ///< Null if there are none.
   };
 
   struct BufferedExtent {
@@ -94,12 +99,15 @@ class FileIndex {
     mutable std::mutex mutex;
     absl::node_hash_map<FileId, Inode> inodes;
     BufferedExtents buffered_extents;
+    /// Of the last retired operation. In a group, it may still be on this member alone.
+    LogPosition retired_position = 0;
   };
   static constexpr size_t kShardCount = 256;
 
   static void insert_extent(BufferedExtents& extents, FileId file_id, uint64_t end_offset,
                             const BufferedExtent& extent);
-  bool put_row(Shard& shard, const MetadataKey& key, std::string_view value);
+  void set_extension(Inode& inode, ExtensionRow row);
+  bool put_row(Shard& shard, const MetadataKey& key, std::string_view value, LogPosition position);
   void erase_row(Shard& shard, const MetadataKey& key);
   /// Calls `reader(shard, inode)` under the shard's mutex, or fails with kStale.
   template <typename T, typename Reader>
@@ -108,6 +116,7 @@ class FileIndex {
   std::array<Shard, kShardCount> shards_;
   LinkIndex links_;
   std::atomic<uint64_t> file_count_ = 0;
+  std::atomic<uint64_t> extended_attributes_size_ = 0;
 };
 
 /// Why a file of this type, which is not regular, cannot be read, written or truncated.

@@ -26,6 +26,23 @@ LinkIndex::Links LinkIndex::copy_links(FileId file_id) const {
   return entry == shard.links_by_file.end() ? Links{} : entry->second;
 }
 
+absl::InlinedVector<FileId, 1> LinkIndex::list_directories(FileId file_id) const {
+  absl::InlinedVector<FileId, 1> ids;
+  const Shard& shard = shards_[file_id % shards_.size()];
+  const std::lock_guard lock{shard.mutex};
+  const auto entry = shard.links_by_file.find(file_id);
+  if (entry == shard.links_by_file.end()) return ids;
+  for (const Link& link : entry->second) {
+    if (ids.empty() || ids.back() != link.directory_id) ids.push_back(link.directory_id);
+  }
+  return ids;
+}
+
+std::string LinkIndex::find_name(FileId file_id) const {
+  const Links links = copy_links(file_id);
+  return links.empty() ? "" : links.back().name;
+}
+
 void LinkIndex::visit_paths(FileId file_id, std::optional<size_t> max_size,
                             const std::function<bool(std::string)>& visit) const {
   if (file_id == kRootFileId) return static_cast<void>(visit("/"));

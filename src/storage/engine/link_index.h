@@ -15,6 +15,10 @@ class LinkIndex {
  public:
   void add_link(FileId file_id, FileId directory_id, std::string_view name);
   void remove_link(FileId file_id, FileId directory_id, std::string_view name);
+  /// The directory of each link, in no order. Some are listed more than once.
+  [[nodiscard]] absl::InlinedVector<FileId, 1> list_directories(FileId file_id) const;
+  /// The name of one link. Empty if there is none.
+  [[nodiscard]] std::string find_name(FileId file_id) const;
   /// See `Store::visit_paths`.
   void visit_paths(FileId file_id, std::optional<size_t> max_size,
                    const std::function<bool(std::string)>& visit) const;

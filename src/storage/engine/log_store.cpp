@@ -8,6 +8,8 @@ namespace {
 
 /// Like /tmp: with root squashed, nobody could otherwise create the first directory.
 constexpr uint32_t kRootMode = 01777;
+/// Few, because they share the applied state's mutex with the apply thread.
+constexpr size_t kSnapshotThreadCount = 4;
 constexpr size_t kMaxEarlyCopySize = 64 << 10;
 
 LogPosition append_operations(LogWriter::Lock& lock, OperationWriter& operations,
@@ -47,7 +49,8 @@ bool LogStore::run_pending_tasks() {
 LogStoreImpl::LogStoreImpl(std::shared_ptr<Disk> disk, StoreOptions options)
     : disk_(std::move(disk)),
       options_(std::move(options)),
-      random_source_(make_random_source(options_.random_seed)) {}
+      random_source_(make_random_source(options_.random_seed)),
+      snapshot_tasks_("store-snapshot", options_.has_threads ? kSnapshotThreadCount : 0) {}
 
 LogStoreImpl::~LogStoreImpl() {
   // Callbacks may use `pipeline_` until they have ended.
@@ -74,6 +77,11 @@ IoResult<> LogStoreImpl::initialize_disk() {
                           .change_time = now};
   applied_->rows.put_version({kStoreIdKey}, {0, store_id});
   applied_->rows.put_version({make_file_key(kRootFileId)}, {0, encode_value(root)});
+  // The first primary of a group logs this row, once no member of version 0.4.0 is in sync.
+  if (options_.role == StoreRole::kStandalone) {
+    applied_->rows.put_version({make_row_key<UncountedFilesRow>({})},
+                               {0, encode_value(UncountedFilesRow{})});
+  }
   anchor->cursor.history_hash = compute_checksum(store_id);
   applied_->header = {.phase = StateHeader::Phase::kComplete,
                       .anchor = *anchor,
@@ -106,7 +114,12 @@ IoResult<> LogStoreImpl::recover() {
                                size_t length) { reader_->load_range(file_id, offset, length); }});
   log_ = &pipeline_->get_log();
   reader_ = std::make_unique<DataReader>(state_.files, *applied_, pipeline_->get_repairer());
+  snapshot_index_ = std::make_unique<SnapshotIndex>(state_, *applied_, *pipeline_);
+  usage_scanner_ = std::make_unique<UsageScanner>(*log_, state_, accounting_, *applied_, *reader_);
   RANGEFS_RETURN_IF_ERROR(pipeline_->start());
+  while (usage_scanner_->charge_files()) {
+  }
+  if (options_.has_threads) usage_scanner_->start_thread();
   if (options_.role == StoreRole::kStandalone) {
     record_epoch_id();
     convert_legacy_records();
@@ -182,14 +195,15 @@ StoreResult<LogPosition> LogStoreImpl::deallocate_range(FileId file_id, DataExte
   if (range.offset + range.length == file->size) {
     range.length = round_up_to_block(file->size) - range.offset;
   }
-  const uint64_t freed_size = (range.offset + range.length) / kBlockSize * kBlockSize -
-                              std::min(round_up_to_block(range.offset),
-                                       (range.offset + range.length) / kBlockSize * kBlockSize);
-  file->space_used = std::min(file->space_used, round_up_to_block(file->size) - freed_size);
+  const BlockRange blocks{count_blocks(range.offset), (range.offset + range.length) / kBlockSize};
+  accounting_.encode_change(accounting_.plan_change(*file, blocks, false), file->size, *file,
+                            operations_);
   mark_modified(lock, get_current_time(), *file);
   operations_.deallocate_data(file_id, range);
   operations_.put_metadata(*file);
-  return commit_operations(lock, call);
+  const LogPosition position = commit_operations(lock, call);
+  accounting_.complete_erasure(lock, file_id);
+  return position;
 }
 
 StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offset,
@@ -203,12 +217,21 @@ StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offse
   thread_local OperationWriter operations;
   operations.clear();
   if (is_small) operations.write_data(file_id, offset, data);
+  // The index decides, because an allocated block need not be stored.
+  SpaceMonitor& space = pipeline_->get_space();
+  const bool fills_hole =
+      space.refuses_growth() && !reader_->has_data(file_id, {offset, data.size()});
   Lock lock{*log_};
   auto file = check_data_change(lock, file_id);
   RANGEFS_RETURN_IF_ERROR(file);
   if (data.empty()) return get_last_position();
   if (offset > kMaxFileSize - data.size()) return tl::make_unexpected(StoreError::kFileTooLarge);
-  if (lock.is_out_of_space()) return tl::make_unexpected(StoreError::kNoSpace);
+  const auto fill =
+      accounting_.plan_change(*file, BlockRange::cover_extent({offset, data.size()}), true);
+  RANGEFS_RETURN_IF_ERROR(state_.quotas.check_growth(*file, fill.changed_count * kBlockSize));
+  if (lock.is_out_of_space() || fills_hole || (fill.changed_count > 0 && space.refuses_growth())) {
+    return tl::make_unexpected(StoreError::kNoSpace);
+  }
   // Each partial write to an unreadable block stays in memory and in checkpoints.
   if (applied_->counters.retained_record_count >= RetainedBlocks::kMaxRecordCount &&
       (offset % kBlockSize != 0 ||
@@ -216,14 +239,12 @@ StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offse
       applied_->damage.has_damage({file_id})) {
     return tl::make_unexpected(StoreError::kIo);
   }
-  if (!lock.admit_write()) return tl::make_unexpected(StoreError::kWouldBlock);
+  if (!pipeline_->admit_write(lock, file_id, {offset, data.size()}))
+    return tl::make_unexpected(StoreError::kWouldBlock);
 
-  const uint64_t end_offset = offset + data.size();
-  file->size = std::max(file->size, end_offset);
-  // An upper bound, because every write is assumed to allocate its blocks.
-  file->space_used =
-      std::min(round_up_to_block(file->size),
-               file->space_used + round_up_to_block(offset % kBlockSize + data.size()));
+  const uint64_t previous_size = file->size;
+  file->size = std::max(previous_size, offset + data.size());
+  accounting_.encode_change(fill, previous_size, *file, operations);
   mark_modified(lock, get_current_time(), *file);
   if (times != nullptr) {
     file->modify_time = times->modify_time;
@@ -231,7 +252,9 @@ StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offse
   }
   if (!is_small) operations.write_data(file_id, offset, data);
   operations.put_metadata(*file);
-  return append_operations(lock, operations, call);
+  const LogPosition position = append_operations(lock, operations, call);
+  if (fill.changed_count > 0) space.add_pending_growth(fill.changed_count * kBlockSize);
+  return position;
 }
 
 }  // namespace rangefs

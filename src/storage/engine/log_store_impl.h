@@ -1,7 +1,8 @@
 #pragma once
 
-#include "storage/engine/data_reader.h"
-#include "storage/engine/store_pipeline.h"
+#include "storage/engine/snapshot_index.h"
+#include "storage/engine/usage_scanner.h"
+#include "storage/extension_row.h"
 
 namespace rangefs {
 
@@ -19,7 +20,8 @@ class LogStoreImpl final : public LogStore {
                                        const NewFile& file,
                                        const CallRecord* call = nullptr) override;
   StoreResult<LogPosition> link_file(FileId file_id, FileId directory_id, std::string_view name,
-                                     const CallRecord* call = nullptr) override;
+                                     const CallRecord* call = nullptr,
+                                     bool may_enter_trees = false) override;
   StoreResult<LogPosition> remove_entry(FileId directory_id, std::string_view name,
                                         const CallRecord* call = nullptr) override;
   StoreResult<LogPosition> rename_entry(FileId source_directory_id, std::string_view source_name,
@@ -32,6 +34,8 @@ class LogStoreImpl final : public LogStore {
   // log_store.cpp
   [[nodiscard]] Timestamp get_current_time() const override;
   [[nodiscard]] std::vector<FileId> list_orphans() const override;
+  void set_quota_exemption(FileId orphan_id, bool is_exempt) override;
+  std::vector<FileId> take_blocking_orphans() override;
   void prefetch_range(FileId file_id, uint64_t offset, size_t length,
                       std::function<void()> callback) override;
   StoreResult<LogPosition> write_file(FileId file_id, uint64_t offset, std::string_view data,
@@ -55,10 +59,27 @@ class LogStoreImpl final : public LogStore {
   [[nodiscard]] uint32_t get_lease_seconds() const override;
   LogPosition put_lease_seconds(uint32_t lease_seconds) override;
 
+  // quota_calls.cpp
+  StoreResult<LogPosition> set_quota(QuotaTarget target, const QuotaLimits& limits) override;
+  [[nodiscard]] std::vector<Quota> list_quotas() const override;
+  StoreResult<void> check_quotas(FileId file_id, uint64_t byte_count) override;
+  StoreResult<void> check_user_quota(uint32_t uid, QuotaUsage increase) override;
+  [[nodiscard]] bool is_charging_files() const override;
+  [[nodiscard]] uint64_t get_uncounted_file_count() const override;
+  [[nodiscard]] SpaceUsage get_usable_space(FileId file_id, uint32_t uid) override;
+  StoreResult<LogPosition> allocate_range(FileId file_id, DataExtent range,
+                                          std::optional<uint32_t> extended_mode = {},
+                                          const CallRecord* call = nullptr) override;
+
   // snapshot_calls.cpp
   StoreResult<NamedSnapshot> create_named_snapshot(std::string_view name) override;
   StoreResult<LogPosition> delete_named_snapshot(std::string_view name) override;
-  [[nodiscard]] std::vector<NamedSnapshot> list_named_snapshots() const override;
+  [[nodiscard]] std::vector<NamedSnapshot> list_named_snapshots() const override {
+    return snapshot_index_->list_snapshots();
+  }
+  IoResult<std::vector<SnapshotSpace>> measure_snapshots(
+      absl::FunctionRef<bool()> may_continue) override;
+  void browse_snapshots(std::function<void(SnapshotBrowser&)> task) override;
   IoResult<std::unique_ptr<StoreView>> open_view(
       std::optional<std::string_view> snapshot_name) override;
   IoResult<std::unique_ptr<SnapshotReader>> create_snapshot(std::string_view manifest) override;
@@ -112,6 +133,10 @@ class LogStoreImpl final : public LogStore {
   [[nodiscard]] StoreResult<std::string> read_symlink(FileId file_id) const override {
     return state_.files.read_symlink(file_id);
   }
+  [[nodiscard]] StoreResult<ExtendedAttributes> get_extended_attributes(
+      FileId file_id) const override {
+    return state_.files.get_extended_attributes(file_id);
+  }
   void visit_paths(FileId file_id, std::optional<size_t> max_size,
                    const std::function<bool(std::string)>& visit) const override {
     state_.files.get_links().visit_paths(file_id, max_size, visit);
@@ -134,18 +159,36 @@ class LogStoreImpl final : public LogStore {
   void call_when_writable(std::function<void()> callback) override {
     log_->call_when_writable(std::move(callback));
   }
-  void stop() override { pipeline_->stop(); }
+  void queue_write(FileId file_id, DataExtent range, std::function<void()> callback) override {
+    pipeline_->queue_write(file_id, range, std::move(callback));
+  }
+  void stop() override {
+    usage_scanner_->request_stop();
+    pipeline_->stop();
+    snapshot_tasks_.stop();
+  }
   IoResult<> write_checkpoint() override { return pipeline_->write_checkpoint(); }
-  bool run_task(StoreTask task) override { return pipeline_->run_task(task); }
+  bool run_task(StoreTask task) override {
+    return pipeline_->run_task(task) ||
+           (task == StoreTask::kPrefetch && snapshot_tasks_.run_task()) ||
+           (task == StoreTask::kCheckpoint && usage_scanner_->run_step());
+  }
   IoResult<> promote(uint64_t epoch) override { return log_->promote(epoch); }
   void set_replicated_position(LogPosition position) override {
-    log_->set_replicated_position(position);
+    log_->set_commit_positions(position, 0);
   }
   [[nodiscard]] std::optional<LogPosition> find_fork_position(LogPosition position) override {
     return log_->find_fork_position(position);
   }
-  void set_batch_listener(std::function<void(const LogBatch&)> listener) override {
-    log_->set_batch_listener(std::move(listener));
+  void set_commit_positions(LogPosition position, LogPosition remote_position) override {
+    log_->set_commit_positions(position, remote_position);
+  }
+  void complete_commits(LogPosition position, LogPosition remote_position) override {
+    log_->complete_commits(position, remote_position);
+  }
+  void wait_for_batch(LogPosition position, Duration timeout,
+                      const std::stop_token& stop_token) override {
+    log_->wait_for_batch(position, timeout, stop_token);
   }
   IoResult<LogBatch> read_batch(const LogCursor& cursor) override {
     return log_->read_batch(cursor);
@@ -167,6 +210,9 @@ class LogStoreImpl final : public LogStore {
   /// Requires the log's lock.
   [[nodiscard]] bool lacks_parent(const MetadataKey& key) const;
 
+  // quota_calls.cpp
+  void start_accounting(Lock& lock);
+
   IoResult<> initialize_disk();
   void report_damage(const DataDamage& damage, bool is_repaired) const;
   /// The file, if it is regular and the store accepts mutations.
@@ -187,15 +233,27 @@ class LogStoreImpl final : public LogStore {
   /// Encodes the loss of one name of `file`, and adjusts the link count of `directory`.
   void unlink_file(const Lock& lock, Timestamp now, FileMetadata file, FileMetadata& directory);
 
+  // extension_mutations.cpp
+  /// The encoded ExtensionRow of `updated`, which is empty if it needs none. No value if it stays.
+  [[nodiscard]] StoreResult<std::optional<std::string>> plan_extension_row(
+      const Lock& lock, const FileAcls& previous_acls, const FileMetadata& updated,
+      const MetadataUpdate& update) const;
+  /// Encodes `file`, and the result of `plan_extension_row`.
+  void put_file(const FileMetadata& file, const std::optional<std::string>& extension_row);
+
   const std::shared_ptr<Disk> disk_;
   const StoreOptions options_;
   StoreState state_;
+  BlockAccounting accounting_{state_};       ///< Guarded by the log's lock.
   std::function<uint64_t()> random_source_;  ///< Guarded by the log's lock.
   OperationWriter operations_;               ///< Guarded by the log's lock.
   std::unique_ptr<AppliedState> applied_;
   std::unique_ptr<StorePipeline> pipeline_;
   LogWriter* log_ = nullptr;  ///< The pipeline's.
   std::unique_ptr<DataReader> reader_;
+  std::unique_ptr<UsageScanner> usage_scanner_;
+  std::unique_ptr<SnapshotIndex> snapshot_index_;
+  TaskQueue snapshot_tasks_;
 };
 
 }  // namespace rangefs

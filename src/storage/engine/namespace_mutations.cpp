@@ -15,11 +15,8 @@ StoreResult<void> check_size_update(FileType type, const MetadataUpdate& update)
 }
 
 void apply_update(const MetadataUpdate& update, FileMetadata& file) {
-  file.mode = update.mode.value_or(file.mode);
-  file.uid = update.uid.value_or(file.uid);
-  file.gid = update.gid.value_or(file.gid);
+  apply_security_update(update, file);
   file.size = update.size.value_or(file.size);
-  file.space_used = std::min(file.space_used, round_up_to_block(file.size));
   file.access_time = update.access_time.value_or(file.access_time);
   file.modify_time = update.modify_time.value_or(file.modify_time);
 }
@@ -42,7 +39,7 @@ StoreResult<FileMetadata> LogStoreImpl::check_new_name(const Lock& lock, FileId 
   const auto link = state_.files.find_entry(directory_id, name);
   if (link) return tl::make_unexpected(StoreError::kExists);
   if (link.error() != StoreError::kNotFound) return tl::make_unexpected(link.error());
-  if (lock.is_out_of_space()) return tl::make_unexpected(StoreError::kNoSpace);
+  if (pipeline_->get_space().refuses_growth()) return tl::make_unexpected(StoreError::kNoSpace);
   return get_metadata(directory_id);
 }
 
@@ -60,7 +57,12 @@ void LogStoreImpl::unlink_file(const Lock& lock, Timestamp now, FileMetadata fil
   --file.link_count;
   if (is_directory(file) || (file.link_count == 0 && file.type != FileType::kRegular)) {
     operations_.erase_row(make_file_key(file.file_id));
+    if (state_.quotas.has_quota({QuotaTarget::Kind::kTree, file.file_id})) {
+      operations_.erase_row(make_row_key<TreeQuotaRow>({file.file_id}));
+    }
   } else {
+    // An orphan stays in its trees, also if its directory is removed.
+    if (file.link_count == 0) file.parent_id = state_.quotas.find_tree_root(directory.file_id);
     mark_changed(lock, now, file);
     operations_.put_metadata(file);
   }
@@ -75,6 +77,10 @@ StoreResult<CreatedFile> LogStoreImpl::create_file(FileId directory_id, std::str
   Lock lock{*log_};
   auto directory = check_new_name(lock, directory_id, name);
   RANGEFS_RETURN_IF_ERROR(directory);
+  if (!file.ignores_quotas) {
+    RANGEFS_RETURN_IF_ERROR(
+        state_.quotas.check_creation(directory_id, file.metadata.uid.value_or(0)));
+  }
 
   const Timestamp now = get_current_time();
   FileMetadata metadata{.file_id = state_.next_file_id,
@@ -96,12 +102,17 @@ StoreResult<CreatedFile> LogStoreImpl::create_file(FileId directory_id, std::str
   }
   mark_modified(lock, now, metadata);
   apply_update(file.metadata, metadata);
+  const auto extension_row = plan_extension_row(lock, {}, metadata, file.metadata);
+  RANGEFS_RETURN_IF_ERROR(extension_row);
   mark_modified(lock, now, *directory);
 
   // Readers see the operations one by one: the file precedes its name, and the name precedes the
   // directory's new change attribute.
   operations_.put_value(kNextFileIdKey, metadata.file_id + 1);
   operations_.put_metadata(metadata);
+  if (*extension_row) {
+    operations_.put_row(make_file_key(metadata.file_id, kExtensionChildId), **extension_row);
+  }
   if (file.type == FileType::kSymlink) {
     operations_.put_row(make_file_key(metadata.file_id, kSymlinkChildId), file.symlink_target);
   }
@@ -114,7 +125,8 @@ StoreResult<CreatedFile> LogStoreImpl::create_file(FileId directory_id, std::str
 }
 
 StoreResult<LogPosition> LogStoreImpl::link_file(FileId file_id, FileId directory_id,
-                                                 std::string_view name, const CallRecord* call) {
+                                                 std::string_view name, const CallRecord* call,
+                                                 bool may_enter_trees) {
   Lock lock{*log_};
   auto file = get_metadata(file_id);
   RANGEFS_RETURN_IF_ERROR(file);
@@ -124,6 +136,8 @@ StoreResult<LogPosition> LogStoreImpl::link_file(FileId file_id, FileId director
   if (file->volume_id != directory->volume_id) return tl::make_unexpected(StoreError::kCrossVolume);
   if (file->link_count == 0) return tl::make_unexpected(StoreError::kNotFound);
   if (file->link_count >= kMaxLinkCount) return tl::make_unexpected(StoreError::kTooManyLinks);
+  RANGEFS_RETURN_IF_ERROR(may_enter_trees ? state_.quotas.check_tree_entry(*file, directory_id)
+                                          : state_.quotas.check_link(*file, directory_id));
 
   const Timestamp now = get_current_time();
   ++file->link_count;
@@ -197,6 +211,7 @@ StoreResult<LogPosition> LogStoreImpl::rename_entry(FileId source_directory_id,
     }
     RANGEFS_RETURN_IF_ERROR(check_removable(target_link->file_id));
   }
+  RANGEFS_RETURN_IF_ERROR(state_.quotas.check_rename(*file, target_directory_id));
 
   const Timestamp now = get_current_time();
   if (is_directory(*file)) {
@@ -224,6 +239,7 @@ void LogStoreImpl::delete_orphan(FileId file_id) {
   const auto file = get_metadata(file_id);
   if (!file || file->link_count != 0) return;
   operations_.erase_row(make_file_key(file_id));
+  accounting_.encode_deletion(file_id, operations_);
   commit_operations(lock);
 }
 
@@ -240,10 +256,21 @@ StoreResult<LogPosition> LogStoreImpl::update_metadata(FileId file_id, const Met
   if (update.size) file->modify_time = now;
   const bool is_shortened = update.size && *update.size < file->size;
   if (is_shortened && *update.size > 0) RANGEFS_RETURN_IF_ERROR(check_space_to_trim(lock));
+  if (update.uid) RANGEFS_RETURN_IF_ERROR(state_.quotas.check_owner_change(*file, *update.uid));
+  const FileMetadata previous = *file;
   apply_update(update, *file);
-  operations_.put_metadata(*file);
+  const auto extension_row = plan_extension_row(lock, previous.acls, *file, update);
+  RANGEFS_RETURN_IF_ERROR(extension_row);
+  if (update.size) {
+    const BlockRange blocks{count_blocks(file->size), count_blocks(previous.size)};
+    accounting_.encode_change(accounting_.plan_change(previous, blocks, false), previous.size,
+                              *file, operations_);
+  }
+  put_file(*file, *extension_row);
   if (is_shortened) operations_.truncate_data(file_id, file->size);
-  return commit_operations(lock, call);
+  const LogPosition position = commit_operations(lock, call);
+  if (is_shortened) accounting_.complete_erasure(lock, file_id);
+  return position;
 }
 
 }  // namespace rangefs

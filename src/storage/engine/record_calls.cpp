@@ -94,6 +94,7 @@ size_t LogStoreImpl::erase_call_records_before(int64_t time_seconds, size_t max_
 // A legacy record is erased after its rows are put, so a crash only repeats some of the puts.
 bool LogStoreImpl::convert_legacy_records() {
   Lock lock{*log_};
+  start_accounting(lock);
   std::vector<uint64_t> record_ids;
   for (const auto& [id, record] : state_.records.get_table(MetadataTable::kLegacyRecords)) {
     record_ids.push_back(id);

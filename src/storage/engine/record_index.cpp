@@ -43,21 +43,38 @@ const std::string* RecordIndex::find_value(const MetadataKey& key) const {
 }
 
 EncodedRows RecordIndex::list_rows(MetadataTable table, bool are_children) const {
-  EncodedRows rows;
+  std::vector<std::pair<uint64_t, const Record*>> records;
+  size_t row_count = 0;
   for (const auto& [id, record] : get_table(table)) {
+    records.emplace_back(id, &record);
+    row_count += are_children ? record.children.size() : 1;
+  }
+  std::ranges::sort(records);
+  EncodedRows rows;
+  rows.reserve(row_count);
+  for (const auto& [id, record] : records) {
     if (!are_children) {
-      rows.emplace(RowKey{id}, record.value);
+      rows.emplace_back(RowKey{id}, record->value);
       continue;
     }
-    for (const auto& [child_id, value] : record.children) rows.emplace(RowKey{id, child_id}, value);
+    for (const auto& [child_id, value] : record->children) {
+      rows.emplace_back(RowKey{id, child_id}, value);
+    }
   }
   for (const auto& [record_id, record] : get_table(MetadataTable::kLegacyRecords)) {
     visit_converted_rows(record_id, [&](const MetadataKey& key, std::string_view value) {
       if (key.table == table && (key.child_id != 0) == are_children) {
-        rows.emplace(RowKey{key.id, key.child_id}, value);
+        rows.emplace_back(RowKey{key.id, key.child_id}, value);
       }
     });
   }
+  if (rows.size() == row_count) return rows;
+  // A conversion that a crash interrupted has put some of these rows already.
+  std::ranges::stable_sort(rows, {}, &EncodedRows::value_type::first);
+  const auto has_same_key = [](const auto& left, const auto& right) {
+    return left.first == right.first;
+  };
+  rows.erase(std::unique(rows.begin(), rows.end(), has_same_key), rows.end());
   return rows;
 }
 

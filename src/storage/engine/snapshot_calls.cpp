@@ -4,6 +4,8 @@
 
 #include "storage/engine/log_store_impl.h"
 #include "storage/integrity/allocation_check.h"
+#include "storage/retention/snapshot_space.h"
+#include "storage/schema/tables.h"
 #include "storage/snapshot/snapshot_reader.h"
 
 namespace rangefs {
@@ -30,16 +32,30 @@ StoreResult<LogPosition> LogStoreImpl::delete_named_snapshot(std::string_view na
   if (!lock.is_primary()) return tl::make_unexpected(StoreError::kIo);
   const NamedSnapshot* snapshot = state_.find_snapshot(name);
   if (snapshot == nullptr) return tl::make_unexpected(StoreError::kNotFound);
+  const MetadataKey retention_key = make_row_key<SnapshotRetentionRow>({snapshot->position});
+  if (const std::string* retention = state_.records.find_value(retention_key)) {
+    const std::string* clock = state_.records.find_value(make_row_key<RetentionClockRow>({}));
+    const int64_t served_seconds =
+        clock != nullptr ? XdrReader{*clock}.read_value<RetentionClockRow>().served_seconds : 0;
+    if (XdrReader{*retention}.read_value<SnapshotRetentionRow>().get_remaining_seconds(
+            get_current_time().seconds, served_seconds) > 0) {
+      return tl::make_unexpected(StoreError::kInvalid);
+    }
+    operations_.erase_row(retention_key);
+  }
   operations_.erase_row(make_snapshot_key(snapshot->position));
   return commit_operations(lock);
 }
 
-std::vector<NamedSnapshot> LogStoreImpl::list_named_snapshots() const {
-  const Lock lock{*log_};
-  std::vector<NamedSnapshot> snapshots;
-  snapshots.reserve(state_.snapshots.size());
-  for (const auto& [position, snapshot] : state_.snapshots) snapshots.push_back(snapshot);
-  return snapshots;
+IoResult<std::vector<SnapshotSpace>> LogStoreImpl::measure_snapshots(
+    absl::FunctionRef<bool()> may_continue) {
+  const auto view = open_view(std::nullopt);
+  RANGEFS_RETURN_IF_ERROR(view);
+  return measure_snapshot_space(*applied_, (*view)->get_cursor().position, may_continue);
+}
+
+void LogStoreImpl::browse_snapshots(std::function<void(SnapshotBrowser&)> task) {
+  snapshot_tasks_.queue_task([this, task = std::move(task)] { task(*snapshot_index_); });
 }
 
 IoResult<std::unique_ptr<StoreView>> LogStoreImpl::open_view(

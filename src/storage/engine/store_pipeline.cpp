@@ -14,6 +14,7 @@ constexpr Worker::Schedule kApplySchedule{2ms, 500ms};
 constexpr uint64_t kMinApplyBatchBytes = 64 << 10;
 constexpr size_t kCatchUpBatchBytes = 1 << 20;
 constexpr auto kMaxCatchUpDuration = 3s;
+constexpr Worker::Schedule kAdmissionSchedule{500us, 1h};
 constexpr Worker::Schedule kMarkSchedule{25ms, 10s};
 /// Also the interval at which free space is queried.
 constexpr Worker::Schedule kCheckpointSchedule{0ms, 500ms};
@@ -62,7 +63,8 @@ StorePipeline::StorePipeline(AppliedState& applied, StoreState& state, const Sto
             .is_pool_overcommitted = [this] { return space_.must_writes_wait(); }}),
       space_(applied, log_, options.write_buffer_bytes),
       apply_prefetcher_(applied, log_, options.has_threads),
-      applier_(applied, log_, space_, std::bind_front(&FileIndex::retire_operation, &state.files)),
+      applier_(applied, log_, space_, std::bind_front(&FileIndex::retire_operation, &state.files),
+               options.has_threads),
       log_growth_(applied.disk, log_, options.max_log_bytes),
       eraser_(applied),
       archiver_(applied, options.archive_threshold),
@@ -95,6 +97,7 @@ IoResult<> StorePipeline::start() {
   checkpointer_.emplace(applied_, log_, space_, options_.has_threads);
   space_.refresh_space(/*is_between_batches=*/true);
   // The pool's files may hold blocks that were written after the checkpoint.
+  if (is_standalone || options_.has_threads) discard_pool_tail(log_.get_file().get_capacity());
   while (!options_.ignores_log_corruption && space_.is_file_system_full() &&
          applied_.discard_excess_region(true)) {
     space_.refresh_space();
@@ -117,6 +120,11 @@ void StorePipeline::start_threads() {
     write_log_mark();
     return false;
   });
+  admission_worker_.start("store-admit", kAdmissionSchedule, [this] {
+    wake_queued_writers();
+    if (!write_queue_.is_idle()) admission_worker_.wake();
+    return false;
+  });
   apply_worker_.start("store-apply", kApplySchedule, [this] { return run_apply_step(); });
   checkpoint_worker_.start("store-checkpt", kCheckpointSchedule,
                            [this] { return run_checkpoint_step(); });
@@ -134,6 +142,8 @@ void StorePipeline::stop() {
   for (Worker* worker : {&apply_worker_, &checkpoint_worker_, &maintenance_worker_}) {
     worker->request_stop();
   }
+  admission_worker_.stop();
+  write_queue_.close();
   log_.stop_threads();
   read_prefetcher_.stop();
   scrub_worker_.stop();
@@ -177,7 +187,20 @@ void StorePipeline::write_log_mark() {
   }
 }
 
+bool StorePipeline::discard_pool_tail(uint64_t max_available_bytes) {
+  if (!may_have_pool_tail_ || space_.get_space_usage().available_bytes > max_available_bytes) {
+    return false;
+  }
+  may_have_pool_tail_ = false;
+  std::unique_lock lock{applied_.mutex};
+  applied_.discard_excess_region(/*is_space_low=*/true);
+  lock.unlock();
+  space_.refresh_space();
+  return true;
+}
+
 bool StorePipeline::reclaim_or_grow() {
+  if (discard_pool_tail(0)) return true;
   if (log_growth_.grow_log(state_.files.get_file_count(), space_.get_unallocated_bytes())) {
     return true;
   }
@@ -223,6 +246,37 @@ std::optional<Duration> StorePipeline::run_archive_slice() {
     return kArchiveBackoff;
   if (archiver_.get_backlog_ratio() > 0) return Duration{};
   return kArchivePauseFactor * std::min<Duration>(BootClock::now() - start_time, kMaintenanceSlice);
+}
+
+uint64_t StorePipeline::compute_commit_headroom(const LogWriter::Lock& /*lock*/) {
+  // In a group, either may be later.
+  return commit_window_.compute_headroom(
+      std::max(log_.get_durable_position(), log_.get_local_durable_position()));
+}
+
+bool StorePipeline::admit_write(LogWriter::Lock& lock, FileId file_id, DataExtent range) {
+  if (!write_queue_.may_write(file_id, range) || compute_commit_headroom(lock) == 0) {
+    ++refused_write_count_;
+    return false;
+  }
+  if (!lock.admit_write()) return false;
+  write_queue_.complete_write(file_id, range);
+  commit_window_.add_write(lock.get_next_position(), range.length);
+  return true;
+}
+
+void StorePipeline::queue_write(FileId file_id, DataExtent range, std::function<void()> callback) {
+  write_queue_.queue_write(file_id, range, std::move(callback));
+  admission_worker_.wake();
+}
+
+bool StorePipeline::wake_queued_writers() {
+  if (write_queue_.is_idle()) return false;
+  if (!log_.check_running()) return write_queue_.wake_writers(0);
+  // On a full disk, each retry fails at once.
+  if (space_.is_out_of_space()) return write_queue_.wake_writers(UINT64_MAX);
+  const uint64_t commit_headroom = compute_commit_headroom(LogWriter::Lock{log_});
+  return write_queue_.wake_writers(std::min(commit_headroom, log_.get_write_headroom()));
 }
 
 void StorePipeline::prefetch_range(ReadPrefetcher::Read read) {
@@ -271,6 +325,8 @@ bool StorePipeline::run_apply_step() {
   { const std::lock_guard turnstile{apply_turnstile_}; }
   const bool has_applied = apply_frames(may_lag ? kCatchUpBatchBytes : SIZE_MAX);
   if (has_applied && checkpointer_->has_work()) checkpoint_worker_.wake();
+  // It frees the blocks of large deleted files.
+  if (has_applied && space_.refuses_growth()) maintenance_worker_.wake();
   // Small batches would rewrite a block, or a file's block map, for each change.
   const LogProgress progress = log_.get_progress();
   const uint64_t backlog_size = progress.synced_offset - progress.applied_offset;
@@ -369,7 +425,7 @@ bool StorePipeline::run_task(StoreTask task) {
     case StoreTask::kSyncLog:
       return log_.sync_frame();
     case StoreTask::kCallbacks:
-      return log_.run_callbacks();
+      return log_.run_callbacks() || wake_queued_writers();
     case StoreTask::kPrefetch:
       return read_prefetcher_.run_task();
     case StoreTask::kApply:
@@ -377,7 +433,8 @@ bool StorePipeline::run_task(StoreTask task) {
       return apply_frames();
     case StoreTask::kCheckpoint:
       space_.refresh_space();
-      return checkpointer_->run_checkpoint() || reclaim_or_grow() || archive_versions() ||
+      return checkpointer_->run_checkpoint() || checkpointer_->run_compaction() ||
+             reclaim_or_grow() || archive_versions() ||
              migrator_.migrate_data(space_.get_spare_bytes()) ||
              scrub_schedule_.check_suspected_damage();
   }
@@ -423,6 +480,7 @@ IoResult<> StorePipeline::wait_until_applied() {
 
 StoreStatistics StorePipeline::get_statistics() {
   StoreStatistics statistics = log_.get_statistics();
+  statistics.blocked_write_count += refused_write_count_;
   statistics.pool_used_bytes = applied_.counters.used_bytes;
   statistics.pool_free_bytes = applied_.counters.free_bytes;
   statistics.unmigrated_bytes = migrator_.get_remaining_bytes();

@@ -4,9 +4,11 @@
 #include "storage/apply/log_applier.h"
 #include "storage/checkpoint/checkpointer.h"
 #include "storage/checkpoint/log_growth.h"
+#include "storage/engine/commit_window.h"
 #include "storage/engine/load_monitor.h"
 #include "storage/engine/read_prefetcher.h"
 #include "storage/engine/store_state.h"
+#include "storage/engine/write_queue.h"
 #include "storage/integrity/scrub_schedule.h"
 #include "storage/migration/data_migrator.h"
 #include "storage/retention/version_archiver.h"
@@ -36,13 +38,16 @@ class StorePipeline {
   IoResult<> write_checkpoint();
   /// Blocks until every earlier mutation is applied. Without threads, runs the necessary tasks.
   IoResult<> wait_until_applied();
+  /// Whether the write may be logged now. Counts a refusal.
+  [[nodiscard]] bool admit_write(LogWriter::Lock& lock, FileId file_id, DataExtent range);
+  void queue_write(FileId file_id, DataExtent range, std::function<void()> callback);
   void prefetch_range(ReadPrefetcher::Read read);
   void yield_to_requests() const;
   [[nodiscard]] StoreStatistics get_statistics();
   IoResult<> scrub_data(absl::FunctionRef<void(uint64_t byte_count)> on_progress);
 
   [[nodiscard]] LogWriter& get_log() { return log_; }
-  [[nodiscard]] const SpaceMonitor& get_space() const { return space_; }
+  [[nodiscard]] SpaceMonitor& get_space() { return space_; }
   [[nodiscard]] Repairer& get_repairer() { return repairer_; }
   [[nodiscard]] PoolSpace get_pool_space() const {
     PoolSpace space = space_.get_pool_space();
@@ -62,6 +67,10 @@ class StorePipeline {
   bool apply_frames(size_t max_size = SIZE_MAX) {
     return applier_.apply_frames(std::min(max_size, apply_prefetcher_.prefetch_batch()));
   }
+  /// Unless clients have more space than that, returns to the file system what the previous process
+  /// wrote after its last checkpoint, which counts as neither used nor free. Returns whether it
+  /// did.
+  bool discard_pool_tail(uint64_t max_available_bytes);
   /// Log growth, the deletion of old versions, and the return of free space.
   bool reclaim_or_grow();
   bool sweep_history();
@@ -74,6 +83,8 @@ class StorePipeline {
   /// Allocates part of the memory that holds the writes of a burst. Returns whether it did.
   bool prepare_burst();
   [[nodiscard]] bool are_writes_about_to_wait();
+  uint64_t compute_commit_headroom(const LogWriter::Lock& lock);
+  bool wake_queued_writers();
   bool run_apply_step();
   bool run_checkpoint_step();
   bool run_maintenance_step();
@@ -95,8 +106,12 @@ class StorePipeline {
   Repairer repairer_;
   ScrubSchedule scrub_schedule_;
   LoadMonitor load_;
+  WriteQueue write_queue_;
+  CommitWindow commit_window_;                     ///< Guarded by the log's mutex.
+  std::atomic<uint64_t> refused_write_count_ = 0;  ///< Besides those that the log counts.
 
   std::atomic<size_t> waiter_count_ = 0;  ///< In `wait_until`.
+  bool may_have_pool_tail_ = true;
   uint64_t marked_offset_ = 0;
   TimePoint catch_up_deadline_;
   TimePoint checkpoint_deadline_;
@@ -109,6 +124,7 @@ class StorePipeline {
   std::mutex stop_mutex_;
   bool is_running_ = false;
   ReadPrefetcher read_prefetcher_;
+  Worker admission_worker_;
   Worker mark_worker_;
   Worker scrub_worker_;
   /// These may be inside a long sync, for which `stop`, and with it a switchover, does not wait.

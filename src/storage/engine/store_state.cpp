@@ -45,6 +45,10 @@ IoResult<> StoreState::apply_operation(const Operation& operation, LogPosition p
       (is_record_table(key.table) && records.apply_operation(operation)) ||
       (key.table == MetadataTable::kSnapshots && apply_snapshot_row(*this, operation)) ||
       (key.table == MetadataTable::kSettings && apply_setting(*this, operation, position))) {
+    if (key.table == UncountedFilesRow::kTable) {
+      uncounted_files = XdrReader{operation.bytes}.read_value<UncountedFilesRow>();
+    }
+    quotas.apply_operation(operation);
     return {};
   }
   return make_io_error(IoErrorKind::kCorrupt,

@@ -1,12 +1,15 @@
 #pragma once
 
 #include "storage/engine/file_index.h"
+#include "storage/engine/quota_table.h"
 #include "storage/engine/record_index.h"
+#include "storage/schema/tables.h"
 
 namespace rangefs {
 
 /// Everything that the log determines, in memory. Only `apply_operation` changes it, whether the
-/// operation comes from a checkpoint, from replay, from a primary or from a caller.
+/// operation comes from a checkpoint, from replay, from a primary or from a caller. The
+/// exception is `quotas`, which also charges files on demand.
 ///
 /// `files` is thread-safe. The other members are guarded by the LogWriter's mutex.
 struct StoreState {
@@ -22,6 +25,8 @@ struct StoreState {
   absl::btree_map<uint64_t, EpochId> epoch_ids;  ///< By epoch.
   LogPosition epoch_id_position = 0;  ///< Of the last one's mutation; 0 if a checkpoint has it.
   RecordIndex records;
+  std::optional<UncountedFilesRow> uncounted_files;  ///< Decoded from `records`.
+  QuotaTable quotas{files};
   absl::btree_map<LogPosition, NamedSnapshot> snapshots;
 };
 

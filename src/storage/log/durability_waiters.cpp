@@ -1,6 +1,6 @@
 #include "storage/log/durability_waiters.h"
 
-#include "storage/log/spinning_lock.h"
+#include "base/spinning_lock.h"
 
 namespace rangefs {
 

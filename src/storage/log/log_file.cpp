@@ -11,6 +11,9 @@ constexpr size_t kChecksumOffset = Frame::kHeaderSize - sizeof(uint64_t);
 /// How far past a damaged frame recovery looks for a later one: more than the mark lags behind.
 constexpr uint64_t kCorruptionScanBytes = 8 * kMaxBatchBytes;
 
+/// For a larger frame, a mark and a second sync take less time than a copy.
+constexpr uint64_t kMaxCopiedFrameSize = 256 << 10;
+
 struct FrameHeader {
   uint32_t magic = kFrameMagic;
   uint32_t payload_size = 0;
@@ -92,7 +95,27 @@ class LogFile::Window {
   uint64_t end_offset_ = 0;
 };
 
-IoResult<> LogFile::write_frame(const Frame& frame) const {
+uint64_t LogFile::get_copy_distance() const {
+  // Also far enough that one damaged extent of the device seldom has both.
+  const uint64_t capacity = capacity_;
+  const uint64_t max_frame_size = compute_max_frame_size(capacity);
+  return std::max(max_frame_size + std::min(max_frame_size, kMaxCopiedFrameSize),
+                  round_up_to_block(capacity / 32));
+}
+
+bool LogFile::can_copy_frame(const Frame& frame, uint64_t start_offset) const {
+  const uint64_t capacity = capacity_;
+  const std::lock_guard lock{mutex_};
+  const auto& [growth_offset, next_capacity] = *capacities_by_offset_.rbegin();
+  // During a growth, recovery may use either capacity, and so either distance. Just after one, a
+  // copy could overwrite recent frames, which are still where the old capacity put them.
+  const bool is_settled = next_capacity == capacity &&
+                          (growth_offset == 0 || frame.log_offset >= growth_offset + capacity / 2);
+  return is_settled && frame.get_size() <= kMaxCopiedFrameSize &&
+         frame.get_end_offset() + get_copy_distance() - start_offset <= capacity;
+}
+
+IoResult<> LogFile::write_frame(const Frame& frame, bool has_copy) const {
   XdrWriter header;
   header(FrameHeader{kFrameMagic, static_cast<uint32_t>(frame.payload_size), frame.log_offset,
                      frame.last});
@@ -103,6 +126,15 @@ IoResult<> LogFile::write_frame(const Frame& frame) const {
 
   const std::string_view bytes{data, frame.get_size()};
   const uint64_t capacity = capacity_;
+  if (has_copy) {
+    const uint64_t copy_offset = frame.log_offset + get_copy_distance();
+    IoResult<> written;
+    IoResult<> copied;
+    copy_thread_.run_concurrently(
+        [&] { written = write_blocks(frame.log_offset, bytes, capacity); },
+        [&] { copied = write_blocks(copy_offset, bytes, capacity); });
+    return written ? copied : written;
+  }
   RANGEFS_RETURN_IF_ERROR(write_blocks(frame.log_offset, bytes, capacity));
   const uint64_t next_capacity = find_capacity(frame.log_offset).first;
   const bool has_one_location =
@@ -207,35 +239,49 @@ IoResult<> LogFile::visit_earlier_frames(uint64_t end_offset,
   return {};
 }
 
+IoResult<std::optional<Frame>> LogFile::read_frame(Window& window, uint64_t log_offset,
+                                                   const LogCursor& previous,
+                                                   uint64_t distance) const {
+  auto data = window.read_range(log_offset + distance, kBlockSize);
+  RANGEFS_RETURN_IF_ERROR(data);
+  auto frame = decode_header(data->get(), log_offset);
+  if (!frame) return std::nullopt;
+  data = window.read_range(log_offset + distance, frame->get_size());
+  RANGEFS_RETURN_IF_ERROR(data);
+  frame->data = std::move(*data);
+  frame->previous = previous;
+  if (verify_mutations(frame->get_payload(), previous) != frame->last) return std::nullopt;
+  return frame;
+}
+
 IoResult<uint64_t> LogFile::visit_frames(const LogAnchor& anchor,
-                                         absl::FunctionRef<IoResult<>(Frame)> visitor) const {
+                                         absl::FunctionRef<IoResult<>(Frame)> visitor,
+                                         bool is_replay) const {
   Window window{*this};
   const uint64_t limit_offset = anchor.log_offset + capacity_;
   uint64_t log_offset = anchor.log_offset;
   LogCursor cursor = anchor.cursor;
   while (log_offset < limit_offset) {
-    auto data = window.read_range(log_offset, kBlockSize);
-    RANGEFS_RETURN_IF_ERROR(data);
-    auto frame = decode_header(data->get(), log_offset);
-    if (!frame) break;
-    data = window.read_range(log_offset, frame->get_size());
-    RANGEFS_RETURN_IF_ERROR(data);
-    frame->data = std::move(*data);
-    frame->previous = cursor;
-    if (verify_mutations(frame->get_payload(), cursor) != frame->last) break;
-    cursor = frame->last;
-    log_offset = frame->get_end_offset();
-    RANGEFS_RETURN_IF_ERROR(visitor(std::move(*frame)));
+    auto frame = read_frame(window, log_offset, cursor, 0);
+    RANGEFS_RETURN_IF_ERROR(frame);
+    if (!*frame) {
+      if (is_replay) RANGEFS_RETURN_IF_ERROR(check_log_end(log_offset, limit_offset));
+      frame = read_frame(window, log_offset, cursor, get_copy_distance());
+      RANGEFS_RETURN_IF_ERROR(frame);
+      if (!*frame) return log_offset;
+      if (is_replay && !disk_.is_read_only()) RANGEFS_RETURN_IF_ERROR(write_frame(**frame));
+    }
+    cursor = (*frame)->last;
+    log_offset = (*frame)->get_end_offset();
+    RANGEFS_RETURN_IF_ERROR(visitor(std::move(**frame)));
   }
-
+  if (is_replay) RANGEFS_RETURN_IF_ERROR(check_log_end(log_offset, limit_offset));
   return log_offset;
 }
 
 IoResult<> LogFile::replay_frames(const LogAnchor& anchor,
                                   absl::FunctionRef<IoResult<>(Frame)> visitor) const {
-  return visit_frames(anchor, visitor).and_then([&](uint64_t end_offset) {
-    return check_log_end(end_offset, anchor.log_offset + capacity_);
-  });
+  return visit_frames(anchor, visitor, /*is_replay=*/true).map([](uint64_t /*end_offset*/) {});
 }
 
 std::string LogFile::encode_mark(uint64_t log_offset) const {

@@ -6,6 +6,7 @@
 
 #include "storage/file_io.h"
 #include "storage/format.h"
+#include "storage/log/helper_thread.h"
 
 namespace rangefs {
 
@@ -53,6 +54,9 @@ struct Frame {
 };
 
 /// Reads and writes frames in the circular log of a disk. Thread-safe.
+///
+/// Damage to the last frame must not pass for a torn write once it is acknowledged. So a frame has
+/// either a copy in the free part of the log, which shares its sync, or a mark after its sync.
 class LogFile {
  public:
   /// Each rewind adds 1 to the salt. `visit_earlier_frames` reads back through this many.
@@ -68,7 +72,7 @@ class LogFile {
   /// The size that the latest checkpoint records.
   [[nodiscard]] uint64_t get_capacity() const { return capacity_; }
   [[nodiscard]] size_t get_max_frame_size() const {
-    return std::min<uint64_t>(kMaxBatchBytes, round_up_to_block(initial_capacity_ / 8));
+    return compute_max_frame_size(initial_capacity_);
   }
   [[nodiscard]] size_t get_max_write_size() const {
     return std::min<uint64_t>(kMaxBatchBytes / 2, initial_capacity_ / 16);
@@ -84,9 +88,13 @@ class LogFile {
   /// Call when a checkpoint has recorded `capacity`.
   void set_capacity(uint64_t capacity) { capacity_ = capacity; }
 
+  /// Lets `write_frame` write a frame and its copy at the same time.
+  void start_thread() { copy_thread_.start_thread("store-log-copy"); }
+  /// Whether `frame` is small enough for a copy, which overwrites nothing from `start_offset` on.
+  [[nodiscard]] bool can_copy_frame(const Frame& frame, uint64_t start_offset) const;
   /// Fills in the header and the padding, and writes the frame without syncing it. The previous
   /// frame must be durable: recovery relies on that to tell a torn tail from corruption.
-  IoResult<> write_frame(const Frame& frame) const;
+  IoResult<> write_frame(const Frame& frame, bool has_copy = false) const;
   /// Reads consecutive frames again, given all their fields but `data`, and joins their payloads in
   /// one frame. kNotInLog if they were overwritten.
   IoResult<Frame> reload_frames(std::span<const Frame> frames) const;
@@ -94,11 +102,14 @@ class LogFile {
   IoResult<> write_mark(uint64_t log_offset) const;
   /// The same in a second file.
   IoResult<> write_mark_copy(uint64_t log_offset) const;
-  /// Visits the intact frames that follow the checkpoint, and returns the offset after them.
+  /// Visits the frames that follow the checkpoint and are intact or have an intact copy, and
+  /// returns the offset after them.
   IoResult<uint64_t> visit_frames(const LogAnchor& anchor,
-                                  absl::FunctionRef<IoResult<>(Frame)> visitor) const;
-  /// The same, but fails with kCorrupt if the mark or a later frame proves that the first damaged
-  /// one was once durable.
+                                  absl::FunctionRef<IoResult<>(Frame)> visitor) const {
+    return visit_frames(anchor, visitor, /*is_replay=*/false);
+  }
+  /// The same, but fails with kCorrupt if the mark or a later frame proves that a damaged one
+  /// was once durable. Otherwise it rewrites that frame from its copy, without a sync.
   IoResult<> replay_frames(const LogAnchor& anchor,
                            absl::FunctionRef<IoResult<>(Frame)> visitor) const;
 
@@ -111,9 +122,21 @@ class LogFile {
  private:
   class Window;
 
+  [[nodiscard]] static uint64_t compute_max_frame_size(uint64_t capacity) {
+    return std::min<uint64_t>(kMaxBatchBytes, round_up_to_block(capacity / 8));
+  }
   /// The capacity by which `log_offset` is read, and the log offset up to which it applies.
   [[nodiscard]] std::pair<uint64_t, uint64_t> find_capacity(uint64_t log_offset) const;
   IoResult<> write_blocks(uint64_t log_offset, std::string_view bytes, uint64_t capacity) const;
+  /// How far after a frame its copy is. The next frame cannot reach it.
+  [[nodiscard]] uint64_t get_copy_distance() const;
+  /// Reads the frame that follows `previous` at `log_offset`, from `distance` bytes after there.
+  /// Nothing if it is not intact.
+  IoResult<std::optional<Frame>> read_frame(Window& window, uint64_t log_offset,
+                                            const LogCursor& previous, uint64_t distance) const;
+  IoResult<uint64_t> visit_frames(const LogAnchor& anchor,
+                                  absl::FunctionRef<IoResult<>(Frame)> visitor,
+                                  bool is_replay) const;
   IoResult<> read_blocks(uint64_t log_offset, std::span<char> output) const;
   [[nodiscard]] std::string encode_mark(uint64_t log_offset) const;
   /// Nothing if the mark is absent, damaged or of an earlier log.
@@ -131,6 +154,7 @@ class LogFile {
   mutable std::mutex mutex_;
   /// Frames from before a growth stay where they are, for standbys and snapshots.
   std::map<uint64_t, uint64_t> capacities_by_offset_;
+  mutable HelperThread copy_thread_;
 };
 
 }  // namespace rangefs

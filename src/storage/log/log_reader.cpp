@@ -62,7 +62,10 @@ IoResult<LogBatch> LogReader::read_batch(const LogCursor& cursor) {
     RANGEFS_RETURN_IF_ERROR(merged_frame);
     frame = std::move(*merged_frame);
   }
-  LogBatch batch = frame.data ? make_batch(frame) : LogBatch{};
+  return skip_to_cursor(frame.data ? make_batch(frame) : LogBatch{}, cursor);
+}
+
+IoResult<LogBatch> skip_to_cursor(LogBatch batch, const LogCursor& cursor) {
   while (!batch.bytes.empty()) {
     if (batch.previous == cursor) return batch;
     batch.previous = take_mutation(batch.bytes)->cursor;

@@ -43,4 +43,7 @@ inline LogBatch make_batch(const Frame& frame) {
   return {frame.previous, frame.last, frame.get_payload(), frame.data};
 }
 
+/// The part of `batch` that follows `cursor`. Fails with kNotInLog if there is none.
+IoResult<LogBatch> skip_to_cursor(LogBatch batch, const LogCursor& cursor);
+
 }  // namespace rangefs

@@ -5,7 +5,7 @@
 
 #include "base/check.h"
 #include "base/scheduling.h"
-#include "storage/log/spinning_lock.h"
+#include "base/spinning_lock.h"
 
 namespace rangefs {
 namespace {
@@ -13,6 +13,9 @@ namespace {
 /// A frame that nobody waits for is written after this time, or at this size.
 constexpr std::chrono::milliseconds kMaxSyncDelay{5};
 constexpr size_t kMaxDelayedSize = 256 << 10;
+/// A primary whose disk is faster than its standbys waits for them this long after a sync has
+/// begun. Further syncs would complete no commit, and each costs several wake-ups.
+constexpr std::chrono::microseconds kMaxStandbyWait{500};
 /// Blocked writers retry this many at a time. There may be room for only a few of them, and the
 /// replies of the next commit wait behind the retries.
 constexpr size_t kWriterBatchSize = 16;
@@ -30,11 +33,12 @@ LogWriter::Lock::Lock(LogWriter& log) : log_(log), guard_(log.mutex_, std::defer
 LogWriter::Lock::~Lock() {
   const bool notifies = wakes_commit_thread_ && !std::exchange(log_.is_wake_up_pending_, true);
   guard_.unlock();
+  if (requested_position_ != 0) log_.stream_signal_.advance_position(requested_position_);
   if (notifies) log_.commit_condition_.notify_one();
 }
 
 void LogWriter::Lock::request_sync() {
-  log_.requested_position_ = log_.last_cursor_.position;
+  requested_position_ = log_.requested_position_ = log_.last_cursor_.position;
   wakes_commit_thread_ |= log_.can_write_frame();
 }
 
@@ -101,6 +105,7 @@ IoResult<> LogWriter::become_standalone() {
 }
 
 void LogWriter::start_threads() {
+  file_.start_thread();
   for (size_t index = 0; index < 2; ++index) {
     threads_.emplace_back([this] { run_commit_thread(); });
     pthread_setname_np(threads_.back().native_handle(), "store-commit");
@@ -115,6 +120,10 @@ void LogWriter::stop_threads() {
   guard.unlock();
   commit_condition_.notify_all();
   threads_.clear();
+  guard.lock();
+  callback_condition_.wait(guard,
+                           [&] { return !is_running_callbacks_; });  // See `complete_commits`.
+  guard.unlock();
 }
 
 void LogWriter::complete_stop() {
@@ -286,27 +295,55 @@ IoResult<LogPosition> LogWriter::append_batch(std::string_view bytes) {
   return last_cursor_.position;
 }
 
-void LogWriter::set_batch_listener(std::function<void(const LogBatch&)> listener) {
-  const std::lock_guard lock{listener_mutex_};
-  batch_listener_ = std::move(listener);
+IoResult<LogBatch> LogWriter::read_batch(const LogCursor& cursor) {
+  std::optional<LogBatch> batch;
+  {
+    const Lock lock{*this};
+    if (cursor == last_cursor_) return LogBatch{cursor, cursor};
+    // The reader gets a frame only after its write has begun.
+    const auto check_frame = [&](const Frame& frame) {
+      if (frame.previous.position <= cursor.position && cursor.position < frame.last.position) {
+        batch = make_batch(frame);
+      }
+    };
+    if (unsynced_frame_) check_frame(*unsynced_frame_);
+    std::ranges::for_each(unwritten_frames_, check_frame);
+  }
+  return batch ? skip_to_cursor(std::move(*batch), cursor) : reader_.read_batch(cursor);
 }
 
 void LogWriter::advance_durable_position() {
   if (failure_) return;
-  const LogPosition position = std::min(synced_position_.load(), replicated_position_);
+  const LogPosition position =
+      std::max(std::min(synced_position_.load(), replicated_position_), remote_position_);
   if (position > durable_position_) durable_position_ = position;
 }
 
-void LogWriter::set_replicated_position(LogPosition position) {
-  Lock lock{*this};
+void LogWriter::advance_commit_positions(LogPosition position, LogPosition remote_position) {
   replicated_position_ = std::max(replicated_position_, position);
+  remote_position_ = std::max(remote_position_, remote_position);
   progress_.committed_position = std::max(progress_.committed_position, position);
   advance_durable_position();
+  if (is_awaiting_standbys_ && !is_ahead_of_standbys()) standby_condition_.notify_one();
+}
+
+void LogWriter::set_commit_positions(LogPosition position, LogPosition remote_position) {
+  Lock lock{*this};
+  advance_commit_positions(position, remote_position);
+  lock.wakes_commit_thread_ = can_run_callbacks();
+}
+
+void LogWriter::complete_commits(LogPosition position, LogPosition remote_position) {
+  Lock lock{*this};
+  advance_commit_positions(position, remote_position);
+  run_callbacks(lock.guard_);
   lock.wakes_commit_thread_ = can_run_callbacks();
 }
 
 void LogWriter::call_when_durable(LogPosition position, std::function<void()> callback) {
-  waiters_.add_callback(position, last_position_, std::move(callback));
+  const LogPosition last_position = last_position_;
+  waiters_.add_callback(position, last_position, std::move(callback));
+  stream_signal_.advance_position(std::min(position, last_position));
   if (is_syncing_ && position > durable_position_) return;
   Lock lock{*this};
   lock.wakes_commit_thread_ = position <= durable_position_ || can_write_frame();
@@ -355,9 +392,8 @@ IoResult<> LogWriter::check_running() {
 }
 
 bool LogWriter::can_write_frame() const {
-  const uint64_t start_offset = std::min(progress_.checkpoint_offset, progress_.applied_offset);
-  return !failure_ && !unsynced_frame_ && !unwritten_frames_.empty() &&
-         unwritten_frames_.front().get_end_offset() - start_offset <= file_.get_capacity();
+  return !failure_ && !unsynced_frame_ && !is_awaiting_standbys_ && !unwritten_frames_.empty() &&
+         unwritten_frames_.front().get_end_offset() - get_start_offset() <= file_.get_capacity();
 }
 
 bool LogWriter::is_sync_due(TimePoint now) const {
@@ -388,14 +424,12 @@ bool LogWriter::write_frame(Guard& guard) {
   const Frame frame = std::move(unwritten_frames_.front());
   unwritten_frames_.pop_front();
   unsynced_frame_ = frame;
+  const bool has_copy = has_unsynced_copy_ = file_.can_copy_frame(frame, get_start_offset());
   is_syncing_ = true;
   guard.unlock();
   reader_.add_frame(frame);
-  if (frame.payload_size > 0) {
-    const std::lock_guard lock{listener_mutex_};
-    if (batch_listener_) batch_listener_(make_batch(frame));
-  }
-  const auto written = file_.write_frame(frame);
+  stream_signal_.advance_position(frame.last.position);
+  const auto written = file_.write_frame(frame, has_copy);
   lock_with_spinning(guard);
   if (!written) report_failure(guard, written.error());
   return true;
@@ -404,10 +438,11 @@ bool LogWriter::write_frame(Guard& guard) {
 bool LogWriter::sync_frame(Guard& guard) {
   if (failure_ || !unsynced_frame_) return false;
   const uint64_t end_offset = unsynced_frame_->get_end_offset();
+  const bool needs_mark = !has_unsynced_copy_;
   guard.unlock();
   auto synced = disk_.sync_log();
   // Before any reply, so that damage to an acknowledged frame does not pass for a torn write.
-  if (synced) synced = file_.write_mark_copy(end_offset);
+  if (synced && needs_mark) synced = file_.write_mark_copy(end_offset);
   lock_with_spinning(guard);
   if (!synced) {
     report_failure(guard, synced.error());
@@ -449,7 +484,14 @@ bool LogWriter::run_callbacks(Guard& guard) {
   callbacks.clear();
   lock_with_spinning(guard);
   is_running_callbacks_ = false;
+  if (is_stopping_) callback_condition_.notify_all();
   return true;
+}
+
+void LogWriter::wait_for_standbys(Guard& guard, Duration timeout) {
+  is_awaiting_standbys_ = is_syncing_ = true;
+  standby_condition_.wait_for(guard, timeout, [this] { return !is_ahead_of_standbys(); });
+  is_awaiting_standbys_ = is_syncing_ = false;
 }
 
 // Two threads run this loop. The one that completes a sync runs the callbacks itself, without a
@@ -463,7 +505,11 @@ void LogWriter::run_commit_thread() {
     const TimePoint start_time = BootClock::now();
     if (can_write_frame() && !is_sync_due(start_time)) {
       commit_condition_.wait_for(guard, sync_deadline_ - start_time);
+    } else if (can_write_frame() && is_ahead_of_standbys() && start_time < standby_deadline_ &&
+               progress_.end_offset - progress_.synced_offset < kMaxDelayedSize) {
+      wait_for_standbys(guard, standby_deadline_ - start_time);
     } else if (write_frame(guard)) {
+      standby_deadline_ = start_time + kMaxStandbyWait;
       sync_frame(guard);
       statistics_.log_sync_nanoseconds += (BootClock::now() - start_time).count();
     } else if (is_stopping_) {

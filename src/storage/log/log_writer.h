@@ -9,6 +9,7 @@
 #include "storage/epoch_history.h"
 #include "storage/log/durability_waiters.h"
 #include "storage/log/log_reader.h"
+#include "storage/log/position_signal.h"
 
 namespace rangefs {
 
@@ -63,6 +64,7 @@ class LogWriter {
     LogWriter& log_;
     std::unique_lock<std::mutex> guard_;
     bool wakes_commit_thread_ = false;
+    LogPosition requested_position_ = 0;
   };
 
   /// `disk` and `options` must outlive the writer. `epochs` are those of the checkpoint `anchor`.
@@ -128,10 +130,13 @@ class LogWriter {
   void call_when_writable(std::function<void()> callback);
 
   IoResult<> promote(uint64_t epoch);
-  void set_replicated_position(LogPosition position);
+  void set_commit_positions(LogPosition position, LogPosition remote_position);
+  void complete_commits(LogPosition position, LogPosition remote_position);
   std::optional<LogPosition> find_fork_position(LogPosition position);
-  void set_batch_listener(std::function<void(const LogBatch&)> listener);
-  IoResult<LogBatch> read_batch(const LogCursor& cursor) { return reader_.read_batch(cursor); }
+  void wait_for_batch(LogPosition position, Duration timeout, const std::stop_token& stop_token) {
+    stream_signal_.wait_beyond(position, timeout, stop_token);
+  }
+  IoResult<LogBatch> read_batch(const LogCursor& cursor);
   IoResult<LogPosition> append_batch(std::string_view bytes);
 
  private:
@@ -147,6 +152,10 @@ class LogWriter {
   [[nodiscard]] uint64_t get_buffered_size() const {
     return progress_.end_offset - std::max(progress_.applied_offset, progress_.replay_end_offset);
   }
+  /// The log from here on must not be overwritten.
+  [[nodiscard]] uint64_t get_start_offset() const {
+    return std::min(progress_.checkpoint_offset, progress_.applied_offset);
+  }
   [[nodiscard]] uint64_t compute_write_headroom() const;
   [[nodiscard]] bool is_writable() const { return compute_write_headroom() > 0; }
   char* extend_open_frame(Lock& lock, size_t size);
@@ -156,10 +165,13 @@ class LogWriter {
   LogPosition append_mutation(Lock& lock, LogPosition position, std::string_view operations);
   IoResult<> begin_epoch(Lock& lock, uint64_t epoch, uint64_t min_index);
   void advance_durable_position();
+  void advance_commit_positions(LogPosition position, LogPosition remote_position);
   void report_failure(Guard& guard, const IoError& error);
   [[nodiscard]] bool can_write_frame() const;
   /// Precondition: `can_write_frame()`.
   [[nodiscard]] bool is_sync_due(TimePoint now) const;
+  [[nodiscard]] bool is_ahead_of_standbys() const { return durable_position_ < synced_position_; }
+  void wait_for_standbys(Guard& guard, Duration timeout);
   bool write_frame(Guard& guard);
   bool sync_frame(Guard& guard);
   [[nodiscard]] bool can_run_callbacks() const;
@@ -180,6 +192,7 @@ class LogWriter {
   /// While it is set, a commit thread is going to check `waiters_` without a wake-up.
   std::atomic<bool> is_syncing_ = false;
   DurabilityWaiters waiters_;
+  PositionSignal stream_signal_;  ///< How far the log should be sent to standbys.
 
   alignas(64) std::mutex mutex_;
   alignas(64) bool is_primary_ = false;  // Threads that spin take the mutex's cache line.
@@ -193,6 +206,7 @@ class LogWriter {
   uint64_t buffer_extension_bytes_ = 0;
   LogCursor last_cursor_;
   LogPosition replicated_position_ = UINT64_MAX;
+  LogPosition remote_position_ = 0;  ///< Durable without the local disk.
   EpochHistory epochs_;
   /// For each epoch that began since the checkpoint at start-up, the position before it.
   absl::btree_map<uint64_t, LogPosition> fork_positions_;
@@ -203,17 +217,19 @@ class LogWriter {
   LogPosition requested_position_ = 0;  ///< By `Lock::request_sync`.
   TimePoint sync_deadline_;             ///< Of the first unwritten frame.
   std::optional<Frame> unsynced_frame_;
+  bool has_unsynced_copy_ = false;  ///< Of `unsynced_frame_`.
   std::deque<Frame> unapplied_frames_;
+  TimePoint standby_deadline_;  ///< Until then, the next sync may wait for the standbys.
+  bool is_awaiting_standbys_ = false;
 
   std::deque<Callback> writability_callbacks_;
   bool is_running_callbacks_ = false;
 
-  std::mutex listener_mutex_;
-  std::function<void(const LogBatch&)> batch_listener_;
-
   bool is_wake_up_pending_ = false;  ///< Whether a commit thread is notified but not running yet.
   std::condition_variable commit_condition_;
+  std::condition_variable standby_condition_;
   std::condition_variable failure_condition_;
+  std::condition_variable callback_condition_;  ///< Only while the writer stops.
   std::vector<std::jthread> threads_;
 };
 

@@ -9,6 +9,7 @@
 
 #include <tuple>
 
+#include "storage/quota_types.h"
 #include "storage/recovery_store.h"
 
 namespace rangefs {
@@ -39,10 +40,32 @@ struct ClientRow {
 struct ClientFileRow {
   using Parent = ClientRow;
   static constexpr MetadataTable kTable = Parent::kTable;
-  /// The OPEN may first wait for a recall, during which the row becomes durable.
-  static constexpr bool kStartsSync = true;
+
+  /// See state/model/reclaim_bounds.h.
+  struct Bounds {
+    struct Extent {
+      uint64_t first_offset = 0;
+      uint64_t last_offset = 0;
+    };
+
+    bool is_delegated = false;
+    bool caches_size = false;
+    bool caches_pages = false;
+    std::vector<Extent> extents;
+  };
 
   uint32_t access = 0;  ///< The kShare* bits that the client may reclaim.
+  /// A row that ends after `access`, like every row of format version 5, is unbounded.
+  std::optional<Bounds> bounds;
+
+  static void code_fields(XdrWriter& writer, const ClientFileRow& row) {
+    writer(row.access);
+    if (row.bounds) writer(*row.bounds);
+  }
+  static void code_fields(XdrReader& reader, ClientFileRow& row) {
+    reader(row.access);
+    if (!reader.get_remaining().empty()) row.bounds = reader.read_value<Bounds>();
+  }
 };
 
 /// Tells standbys that clients may still resend unstable writes to the primary. The key is 0.
@@ -105,6 +128,29 @@ struct ImportedFenceRow {
   uint64_t fence_id = 0;
 };
 
+/// Another replica group's part of the namespace; see cluster/peer_groups.h. The key is a hash of
+/// `path`.
+struct PeerVolumeRow {
+  static constexpr MetadataTable kTable{44};
+
+  std::string root_group;
+  std::string path;  ///< "/" for the root group's own part.
+  std::string group;
+  bool was_active = false;
+  bool exchanges_fences = false;  ///< `group` has had an entry in the FenceTable.
+
+  bool operator==(const PeerVolumeRow&) const = default;
+};
+
+/// One boot of a kernel client that may have a session. The key is its fence ID.
+struct KernelHostRow {
+  static constexpr MetadataTable kTable{43};
+
+  uint64_t owner_hash = 0;  ///< Of the client owner and the principal, so the same for each boot.
+  uint64_t creation_position = 0;
+  bool is_overdue = false;  ///< See state/linux_compat/host_drains.h.
+};
+
 /// A kernel client that has had a PendingChangeRow. The key is that of its ClientRow.
 struct ChangingClientRow {
   static constexpr MetadataTable kTable{42};
@@ -139,6 +185,16 @@ struct DowngradeRow {
   uint64_t last_offset = 0;
 };
 
+/// Written by a primary after its last reply: only these directories may be under its leases. See
+/// `nfs::DirectoryPart`. The key is 0.
+struct LeasedDirectoriesRow {
+  static constexpr MetadataTable kTable{60};
+  static constexpr bool kStartsSync = true;
+
+  std::vector<FileId> content_ids;
+  std::vector<FileId> location_ids;
+};
+
 /// An event that the audit log may lack; see state/mutation/audit_records.h. The key is its ID.
 struct AuditEventRow {
   static constexpr MetadataTable kTable{48};
@@ -147,6 +203,114 @@ struct AuditEventRow {
   FileId changed_file_id = 0;
   uint64_t previous_change = 0;
   std::string line;
+};
+
+// See state/recovery/witness_recovery.h for the next three.
+
+/// A client that may have witnessed entries. The key is that of its ClientRow.
+struct WitnessRow {
+  static constexpr MetadataTable kTable{56};
+
+  std::array<uint8_t, 8> verifier{};  ///< Of the instance that has them.
+};
+
+/// A client that may have entries which only a witness has. The key is that of its ClientRow.
+struct VisitorRow {
+  static constexpr MetadataTable kTable{57};
+
+  struct User {
+    uint32_t uid = 0;
+    uint32_t gid = 0;
+    std::vector<uint32_t> groups;
+  };
+
+  std::vector<User> users;  ///< Of those opens.
+};
+
+/// A file on which any visitor may hold state. The key is the file ID.
+struct ReservedFileRow {
+  static constexpr MetadataTable kTable{58};
+};
+
+// See storage/engine/block_accounting.h for the next three.
+
+/// A file with both allocated blocks and holes. The key is the file ID.
+struct SparseFileRow {
+  static constexpr MetadataTable kTable{72};
+
+  /// The children in this range are obsolete, and the next mutations erase them.
+  uint64_t first_erased_id = 0;
+  uint64_t end_erased_id = 0;
+};
+
+/// The allocated blocks in 16 MiB of a file. The key is the file ID, and 1 + the chunk's index.
+struct AllocationChunkRow {
+  using Parent = SparseFileRow;
+  static constexpr MetadataTable kTable = Parent::kTable;
+  static constexpr uint64_t kBlockCount = 4096;
+
+  /// For the chunks from here to the next row. Those before the first row are holes.
+  bool is_rest_allocated = false;
+  /// A bitmap of 512 bytes, or else the first and the end index of each run, in 16 bits each.
+  std::string_view blocks;
+};
+
+/// The files whose `space_used` is only an upper bound. Without this row, all are. The key is 0.
+struct UncountedFilesRow {
+  static constexpr MetadataTable kTable{73};
+
+  FileId first_file_id = 0;
+  FileId end_file_id = 0;
+};
+
+/// The key is the directory's file ID. Backups include this table and the next.
+struct TreeQuotaRow {
+  static constexpr MetadataTable kTable{74};
+
+  QuotaLimits limits;
+};
+
+/// The key is the uid.
+struct UserQuotaRow {
+  static constexpr MetadataTable kTable{75};
+
+  QuotaLimits limits;
+};
+
+constexpr MetadataKey make_quota_key(QuotaTarget target) {
+  return {target.kind == QuotaTarget::Kind::kTree ? TreeQuotaRow::kTable : UserQuotaRow::kTable,
+          target.id};
+}
+
+/// See backup/snapshot_schedules.h. The key is a serial number. Backups include this table.
+struct SnapshotScheduleRow {
+  static constexpr MetadataTable kTable{76};
+
+  std::string name;
+  int64_t interval_seconds = 0;
+  int64_t offset_seconds = 0;  ///< The Unix time at which one of the intervals starts.
+  uint32_t keep_count = 0;
+  int64_t last_start_seconds = 0;  ///< Of the interval that had a snapshot last.
+};
+
+/// See backup/snapshot_retention.h. The key is the snapshot's position.
+struct SnapshotRetentionRow {
+  static constexpr MetadataTable kTable{77};
+
+  int64_t end_time_seconds = 0;    ///< Unix time.
+  int64_t end_served_seconds = 0;  ///< On the RetentionClockRow.
+
+  /// The snapshot is retained while this is positive.
+  [[nodiscard]] int64_t get_remaining_seconds(int64_t time_seconds, int64_t served_seconds) const {
+    return std::max(end_time_seconds - time_seconds, end_served_seconds - served_seconds);
+  }
+};
+
+/// A clock that cannot be set, and runs only while a primary serves. The key is 0.
+struct RetentionClockRow {
+  static constexpr MetadataTable kTable{78};
+
+  int64_t served_seconds = 0;
 };
 
 // Only a store that version 0.3.0 served has the next three. See state/recovery/wildcard_records.h.
@@ -175,9 +339,13 @@ struct UndelegatedFileRow {
   static constexpr MetadataTable kTable{27};
 };
 
-using RecordRows = std::tuple<CallRecord, ClientRow, ClientFileRow, GraceRow, RestoreMarkRow,
-                              LastPathRow, StalePageRow, KernelClientRow, LockUsersRecordedRow,
-                              ImportedFenceRow, DowngradeRow, ChangingClientRow, PendingChangeRow,
-                              AuditEventRow, WildcardRow, CoveredFileRow, UndelegatedFileRow>;
+using RecordRows =
+    std::tuple<CallRecord, ClientRow, ClientFileRow, GraceRow, RestoreMarkRow, LastPathRow,
+               StalePageRow, KernelClientRow, LockUsersRecordedRow, ImportedFenceRow, KernelHostRow,
+               DowngradeRow, ChangingClientRow, PendingChangeRow, AuditEventRow, WitnessRow,
+               VisitorRow, ReservedFileRow, SparseFileRow, AllocationChunkRow, UncountedFilesRow,
+               TreeQuotaRow, UserQuotaRow, SnapshotScheduleRow, WildcardRow, CoveredFileRow,
+               UndelegatedFileRow, LeasedDirectoriesRow, SnapshotRetentionRow, RetentionClockRow,
+               PeerVolumeRow>;
 
 }  // namespace rangefs

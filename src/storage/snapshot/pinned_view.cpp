@@ -103,7 +103,23 @@ StoreResult<FileMetadata> PinnedView::get_metadata(FileId file_id) const {
   if (!row) return tl::make_unexpected(StoreError::kIo);
   FileMetadata file;
   if (!*row || !decode_value(**row, file)) return tl::make_unexpected(StoreError::kStale);
-  return file;
+  return read_extension_row(file_id).map([&](const ExtensionRow& extension) {
+    file.acls = extension.acls;
+    return file;
+  });
+}
+
+StoreResult<ExtensionRow> PinnedView::read_extension_row(FileId file_id) const {
+  const auto row = find_row(make_file_key(file_id, kExtensionChildId));
+  ExtensionRow extension;
+  if (!row || (*row && !decode_value(**row, extension)))
+    return tl::make_unexpected(StoreError::kIo);
+  return extension;
+}
+
+StoreResult<ExtendedAttributes> PinnedView::get_extended_attributes(FileId file_id) const {
+  return read_extension_row(file_id).map(
+      [](const ExtensionRow& row) { return row.extended_attributes; });
 }
 
 StoreResult<std::vector<StoredEntry>> PinnedView::list_directory(FileId directory_id,
@@ -115,7 +131,8 @@ StoreResult<std::vector<StoredEntry>> PinnedView::list_directory(FileId director
     return tl::make_unexpected(StoreError::kNotDirectory);
   }
   std::vector<StoredEntry> entries;
-  for (MetadataKey key = make_file_key(directory_id, cookie); entries.size() < max_count;) {
+  for (MetadataKey key = make_file_key(directory_id, std::max(cookie, kExtensionChildId));
+       entries.size() < max_count;) {
     const auto rows = list_row_versions(key, cursor_.position, true);
     if (!rows) return tl::make_unexpected(StoreError::kIo);
     if (rows->empty()) break;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/extension_row.h"
 #include "storage/integrity/repairer.h"
 
 namespace rangefs {
@@ -22,6 +23,8 @@ class PinnedView final : public StoreView {
   [[nodiscard]] StoreResult<std::vector<StoredEntry>> list_directory(
       FileId directory_id, uint64_t cookie, size_t max_count) const override;
   [[nodiscard]] StoreResult<std::string> read_symlink(FileId file_id) const override;
+  [[nodiscard]] StoreResult<ExtendedAttributes> get_extended_attributes(
+      FileId file_id) const override;
   IoResult<> read_file_blocking(FileId file_id, uint64_t offset,
                                 std::span<char> output) const override;
   [[nodiscard]] IoResult<DataExtent> find_data_extent(FileId file_id,
@@ -31,6 +34,7 @@ class PinnedView final : public StoreView {
       FileId file_id, LogPosition since_position) const override;
 
   [[nodiscard]] const EpochHistory& get_epochs() const { return epochs_; }
+  [[nodiscard]] IoResult<std::optional<std::string>> find_row(const MetadataKey& key) const;
   /// All versions of the next few rows after `key`, pinned here or not, in key order. May leave out
   /// those that end by `min_position`. Empty if there are none. Advances `key`; with `is_one_id`,
   /// not beyond its ID.
@@ -38,7 +42,7 @@ class PinnedView final : public StoreView {
                                                       bool is_one_id = false) const;
 
  private:
-  [[nodiscard]] IoResult<std::optional<std::string>> find_row(const MetadataKey& key) const;
+  [[nodiscard]] StoreResult<ExtensionRow> read_extension_row(FileId file_id) const;
   /// The owner of the first rows after `key`, in memory or in a history. Hold the state's mutex.
   [[nodiscard]] std::optional<MetadataKey> find_next_owner(const MetadataKey& key) const;
   [[nodiscard]] IoResult<uint64_t> get_file_size(FileId file_id) const;

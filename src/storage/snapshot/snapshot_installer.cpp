@@ -240,7 +240,9 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
   IoResult<> apply_operations(std::string_view operations) {
     return visit_operations(operations, [&](const Operation& operation) {
       const MetadataTable table = operation.key.table;
-      if (table == MetadataTable::kSettings || table == MetadataTable::kFiles) {
+      if (table == MetadataTable::kSettings || table == MetadataTable::kFiles ||
+          table == TreeQuotaRow::kTable || table == UserQuotaRow::kTable ||
+          table == SnapshotScheduleRow::kTable) {
         state_->apply_operation(operation, 0);
       } else if (const auto file_id = decode_restore_mark(operation.key, operation.bytes)) {
         put_row({*file_id}, RestoreMarkRow{});
@@ -267,10 +269,10 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     // Newest first: a block is compared only with the versions that are recent enough to have it.
     for (auto keys = files.list_versions(file_id); !keys.empty(); keys.pop_back())
       files.erase_version(keys.back());
-    forget_partial_copy(file_id);
+    erase_partial_copy(file_id);
   }
 
-  void forget_partial_copy(FileId file_id) {
+  void erase_partial_copy(FileId file_id) {
     std::erase_if(state_->header.partial_copies,
                   [&](const PartialCopy& copy) { return copy.file_id == file_id; });
   }
@@ -307,7 +309,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
       case Kind::kBeginVersion: {
         std::optional<LogPosition> base_position;
         reader(file_id, position, base_position);
-        forget_partial_copy(file_id);
+        erase_partial_copy(file_id);
         partial_copies.push_back({file_id, base_position});
         version_position_ = position;
         files.begin_version(file_id, position, !base_position);
@@ -342,7 +344,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
       case Kind::kEraseFile:
         reader(file_id, position);
         files.erase_file(file_id, position);
-        forget_partial_copy(file_id);
+        erase_partial_copy(file_id);
         return true;
     }
     return false;

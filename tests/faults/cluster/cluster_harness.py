@@ -1,64 +1,21 @@
 """Starts etcd, replica groups and mounts as separate processes on loopback."""
 
 import json
-import os
 import pathlib
 import secrets
-import shutil
 import signal
 import subprocess
-import sys
-import tempfile
-import threading
-import time
-import traceback
 
-BUILD_DIRECTORY = pathlib.Path(os.environ["RANGEFS_BUILD_DIRECTORY"])
-PROGRAM = str(BUILD_DIRECTORY / "rangefs")
+import common
+from common import IS_CONTROL, PROGRAM, BackgroundCall, wait_until  # noqa: F401
+
 GROUP_SECRET = secrets.token_hex(32)
 ETCD_URL = "http://127.0.0.1:2379"
-IS_CONTROL = "--control" in sys.argv
-sys.path.insert(0, str(BUILD_DIRECTORY / "python"))
-
-
-def wait_until(predicate, timeout_seconds=40):
-    deadline = time.monotonic() + timeout_seconds
-    while not (result := predicate()):
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"{predicate.__qualname__} was false for {timeout_seconds} s")
-        time.sleep(0.05)
-    return result
+BUILD_DIRECTORY = pathlib.Path(common.BUILD_DIRECTORY)
 
 
 def run_program(*arguments, timeout_seconds=70):
-    return subprocess.run(
-        [PROGRAM, *map(str, arguments)], capture_output=True, text=True, timeout=timeout_seconds
-    )
-
-
-class BackgroundCall:
-    """Runs `function` on a daemon thread. `result` is its value or its exception."""
-
-    def __init__(self, function):
-        self.result = "no result (the call has not returned)"
-        self.duration_seconds = None
-        self.thread = threading.Thread(target=self.run_function, args=(function,), daemon=True)
-        self.thread.start()
-
-    def run_function(self, function):
-        start_time = time.monotonic()
-        try:
-            self.result = function()
-        except Exception as error:
-            self.result = error
-        self.duration_seconds = time.monotonic() - start_time
-
-    def wait_for_result(self, timeout_seconds):
-        self.thread.join(timeout_seconds)
-        return self.result
-
-    def is_finished(self):
-        return not self.thread.is_alive()
+    return common.run_rangefs(*arguments, timeout=timeout_seconds)
 
 
 class Member:
@@ -178,16 +135,13 @@ class Group:
         wait_until(is_primary)
 
 
-class Cluster:
+class Cluster(common.Workspace):
     """The first of `group_names` is the root group."""
 
     def __init__(self, group_names, serve_arguments=()):
-        self.directory = pathlib.Path(tempfile.mkdtemp(prefix="rangefs-cluster-"))
-        self.directory.chmod(0o755)
+        super().__init__()
+        self.directory = pathlib.Path(self.directory)
         self.serve_arguments = list(serve_arguments)
-        self.processes = []
-        self.mount_points = []
-        self.other_pids = []  # Mount processes that this cluster's servers have started.
         self.last_gid = 41000
         self.root_name = group_names[0]
         self.groups = {name: Group(self, name, index) for index, name in enumerate(group_names, 1)}
@@ -199,29 +153,22 @@ class Cluster:
         return self.last_gid
 
     def start_process(self, log_name, command, **options):
-        with open(self.directory / f"{log_name}.log", "a") as log:
-            process = subprocess.Popen(command, **{"stdout": log, "stderr": log, **options})
-        self.processes.append(process)
-        return process
+        return self.spawn_process(command, log_name, **options)
 
     def start_etcd(self):
-        self.etcd = self.start_process(
-            "etcd",
-            [
-                "etcd",
-                f"--data-dir={self.directory / 'etcd'}",
-                f"--listen-client-urls={ETCD_URL}",
-                f"--advertise-client-urls={ETCD_URL}",
-                "--listen-peer-urls=http://127.0.0.1:2380",
-                "--heartbeat-interval=25",
-                "--election-timeout=250",
-            ],
-            env={**os.environ, "GOMAXPROCS": "2"},
-        )
+        self.etcd = self.spawn_etcd(ETCD_URL)
 
     def stop_etcd(self):
         self.etcd.kill()
         self.etcd.wait()
+
+    def run_etcdctl(self, *arguments):
+        command = ["etcdctl", "--command-timeout=60s", "--dial-timeout=60s", *arguments]
+        return subprocess.check_output(command, env={"ETCDCTL_API": "3"})
+
+    def read_fences(self):
+        key = f"/rangefs/client-fences/{self.root_name}"
+        return json.loads(self.run_etcdctl("get", "--print-value-only", key) or "{}")
 
     def start_cluster(self):
         self.start_etcd()
@@ -252,85 +199,33 @@ class Cluster:
 
     def start_mount(self, name, *arguments, subdirectory="", gid=None):
         """Returns the mount point and the mount's process."""
-        mount_point = self.directory / name
-        if mount_point not in self.mount_points:
-            mount_point.mkdir()
-            self.mount_points.append(mount_point)
         source = self.root.get_addresses() + (f":{subdirectory}" if subdirectory else "")
-        process = self.start_process(
-            name, [PROGRAM, "mount", source, str(mount_point), *arguments], group=gid
-        )
-        wait_until(lambda: f" {mount_point} " in pathlib.Path("/proc/self/mounts").read_text())
-        return mount_point, process
+        return self.directory / name, self.spawn_mount(source, name, arguments, group=gid)
 
     def start_agent(self, name, gid=None):
         return Agent(self, name, gid)
 
-    def stop_cluster(self):
-        for process in reversed(self.processes):
-            process.kill()
-        for pid in self.other_pids:
-            os.kill(pid, signal.SIGKILL)
-        for mount_point in self.mount_points:
-            subprocess.run(["umount", "-c", "--lazy", mount_point], capture_output=True, timeout=10)
-        for process in self.processes:
-            try:
-                process.wait(10)
-            except subprocess.TimeoutExpired:
-                print(f"pid={process.pid} did not exit", file=sys.stderr)
-        if log_directory := os.environ.get("LOG_DIRECTORY"):
-            os.makedirs(log_directory, exist_ok=True)
-            for log_path in self.directory.glob("*.log"):
-                shutil.copy(log_path, log_directory)
-        shutil.rmtree(self.directory, ignore_errors=True)
 
-
-AGENT_SOURCE = """
-import errno, fcntl, json, mmap, os, struct, sys, threading, time
-import rangefs
-for line in sys.stdin:
-    source = json.loads(line)
-    try:
-        try:
-            code = compile(source, "agent", "eval")
-        except SyntaxError:
-            code = compile(source, "agent", "exec")
-        result = repr(eval(code, globals()))
-    except Exception as error:
-        result = f"error {type(error).__name__}: {error}"
-    print(json.dumps(result), flush=True)
-"""
-
-
-class Agent:
-    """A client process that evaluates Python source and returns the `repr` of the result."""
+class Agent(common.Agent):
+    """Gives each result as text: the `repr` of a value, or "error", the type and the message."""
 
     def __init__(self, cluster, name, gid):
-        self.process = cluster.start_process(
-            name,
-            [sys.executable, "-B", "-c", AGENT_SOURCE],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-            group=gid,
-            env={**os.environ, "PYTHONPATH": str(BUILD_DIRECTORY / "python")},
-        )
+        super().__init__(cluster, log_name=name, group=gid)
         self.run_source(f"addresses = {cluster.root.get_addresses().split(',')!r}")
 
     def start_source(self, source):
-        self.process.stdin.write(json.dumps(source) + "\n")
-        self.process.stdin.flush()
-        return BackgroundCall(lambda: json.loads(self.process.stdout.readline()))
+        def receive_text():
+            status, text, _ = self.read_reply(None)
+            return text if status == "ok" else f"error {status}: {text}"
+
+        self.send_source(source)
+        return BackgroundCall(receive_text)
 
     def try_source(self, source, timeout_seconds=20):
         return str(self.start_source(source).wait_for_result(timeout_seconds))
 
     def run_source(self, source, timeout_seconds=30):
-        call = self.start_source(source)
-        result = call.wait_for_result(timeout_seconds)
-        if not call.is_finished() or not isinstance(result, str) or result.startswith("error "):
-            raise RuntimeError(f"source={source!r} gave {result}")
-        return result
+        return self.check_source(source, timeout_seconds).text
 
 
 def drop_packets(*rules, table_name="faults", priority=0):
@@ -363,19 +258,14 @@ def restore_packets(table_name="faults"):
     subprocess.run(["nft", "delete", "table", "inet", table_name], check=True, timeout=10)
 
 
-def run_scenario(scenario, group_names, serve_arguments=()):
-    """`scenario(cluster)` returns (is_correct, expected, actual). Exits with 0, 1 or 2."""
+def run_scenario(scenario, group_names, serve_arguments=(), shares_secret=True):
+    """`scenario(cluster)` returns (is_correct, expected, actual)."""
     cluster = Cluster(group_names, serve_arguments)
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
-    outcome = None
-    try:
-        subprocess.run(["mount", "-t", "tmpfs", "tmpfs", "/dev/shm"], check=True, timeout=10)
+    for group in [] if shares_secret else cluster.groups.values():
+        (group.directory / "group.key").write_text(secrets.token_hex(32))
+
+    def run_on_cluster():
         cluster.start_cluster()
-        outcome = scenario(cluster)
-    except BaseException:
-        traceback.print_exc()
-    cluster.stop_cluster()
-    if outcome:
-        print(f"expected: {outcome[1]}\nactual:   {outcome[2]}")
-    sys.stdout.flush()
-    os._exit(2 if outcome is None else 0 if outcome[0] else 1)
+        return scenario(cluster)
+
+    common.report_scenario(run_on_cluster, cluster)

@@ -7,16 +7,10 @@ With --control its write precedes the partition.
 """
 
 import json
-import subprocess
 import sys
 
 from cluster_harness import IS_CONTROL, BackgroundCall, run_scenario, wait_until
 from raw_kernel_client import LEASE_SECONDS, connect_kernel_client, create_file, wire
-
-
-def read_fence_table():
-    command = ["etcdctl", "get", "--print-value-only", "/rangefs/client-fences/main"]
-    return json.loads(subprocess.check_output(command, env={"ETCDCTL_API": "3"}) or "{}")
 
 
 def check_change(cluster):
@@ -33,7 +27,7 @@ def check_change(cluster):
     guard = client.open("/east/guard", "r+")
     has_outage = "--etcd-outage" in sys.argv
     if has_outage:
-        wait_until(lambda: len(read_fence_table()) == len(cluster.groups))
+        wait_until(lambda: len(cluster.read_fences()) == len(cluster.groups))
         cluster.stop_etcd()
     east_client.disconnect()
 

@@ -17,7 +17,7 @@ def check_timeout(cluster):
     cluster.groups["east"].stop_members()
     mount_point = cluster.directory / "mount"
     mount_point.mkdir()
-    cluster.mount_points.append(mount_point)
+    cluster.mountpoints.append(mount_point)
     source = cluster.groups["east" if IS_CONTROL else "main"].get_addresses() + ":/east"
     start_time = time.monotonic()
     process = cluster.start_process(

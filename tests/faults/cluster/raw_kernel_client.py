@@ -10,12 +10,13 @@ import wire_format as wire  # noqa: E402
 LEASE_SECONDS = 5
 
 
-def connect_kernel_client(member):
+def connect_kernel_client(member, host_name=b"desktop"):
     nfs_client.LOOPBACK = member.host
     client = nfs_client.Client(2049, LEASE_SECONDS)
     client.request_timeout = 40
+    client.answers_probes = True
     client.credentials = wire.Credentials(1000, 1000)
-    client._owner, client._verifier = b"Linux NFSv4.1 desktop", b"boottime"
+    client._owner, client._verifier = b"Linux NFSv4.1 " + host_name, b"boottime"
     client.establish_session()
     client.complete_reclaim()
     return client

@@ -10,7 +10,7 @@ import pathlib
 import subprocess
 from unittest import mock
 
-from cluster_harness import IS_CONTROL, run_scenario
+from cluster_harness import IS_CONTROL, run_scenario, wait_until
 
 VOLUME_COUNT = 6
 
@@ -26,8 +26,8 @@ def add_volumes(cluster):
     cluster.root.move_primary(member)
     client = cluster.connect_client()
     stall_path.touch()
-    client.make_directory("reports")  # Returns once the successor serves.
-    assert cluster.root.wait_for_primary(2) is not member
+    client.make_directory("reports")
+    wait_until(lambda: cluster.root.find_primary(2) not in (None, member))
     if IS_CONTROL:
         member.stop_server()
     results = [

@@ -9,6 +9,7 @@ With --unlisted-host, connections to east come from an address that allow_networ
 """
 
 import contextlib
+import os
 import pathlib
 import signal
 import socket
@@ -48,7 +49,7 @@ def check_server_mount(cluster):
     member = cluster.root.members[0]
     mount_point = cluster.directory / "server-mount"
     mount_point.mkdir()
-    cluster.mount_points.append(mount_point)
+    cluster.mountpoints.append(mount_point)
     if "--unlisted-host" in sys.argv:
         subprocess.run(["sh", "-ec", SOURCE_ADDRESS_COMMANDS], check=True)
     member.stop_server(signal.SIGTERM)
@@ -56,7 +57,8 @@ def check_server_mount(cluster):
     member.start_server()
     cluster.root.move_primary(member)
     wait_until(lambda: f" {mount_point} " in pathlib.Path("/proc/self/mounts").read_text())
-    cluster.other_pids.append(int((member.data_directory / "mount.lock").read_text().split()[0]))
+    mount_pid = int((member.data_directory / "mount.lock").read_text().split()[0])
+    cluster.stack.callback(os.kill, mount_pid, 9)
     if not IS_CONTROL:
         member.settings_path.write_text('[[client]]\nnetwork = "127.9.0.0/16"\n')
         member.run_admin("reload").check_returncode()

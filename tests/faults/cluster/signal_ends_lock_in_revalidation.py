@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """A signal must end a mount's lock call during its revalidation, and leave the locks as they were.
 
-The caller can read a shared file of the group west, which is down. Its OFD lock belongs to a
-description that outlives it. With --kill the signal is SIGKILL. With --downgrade the description
-has an exclusive lock on a part of the range, and the request is for a shared one. With --control
-west runs, and the call waits for another holder.
+The caller can read a shared file of the group west, which has grown since the mount was cut off
+from west. Its OFD lock belongs to a description that outlives it. With --kill the signal is
+SIGKILL. With --downgrade the description has an exclusive lock on a part of the range, and the
+request is for a shared one. With --control the mount reaches west, and the call waits for another
+holder.
 """
 
 import fcntl
@@ -14,7 +15,8 @@ import struct
 import subprocess
 import sys
 
-from cluster_harness import IS_CONTROL, run_scenario, wait_until
+from cluster_harness import IS_CONTROL, drop_packets, restore_packets, run_scenario, wait_until
+from common import poll_until
 
 IS_DOWNGRADE = "--downgrade" in sys.argv
 SIGNAL_NUMBER = signal.SIGKILL if "--kill" in sys.argv else signal.SIGUSR1
@@ -35,23 +37,37 @@ def interrupt_lock(cluster):
         cluster.connect_client(delegations=False).open(path, "x+")
         for path in ("/ledger", "/west/rates")
     )
-    cluster.open_files = [clerk_rates]  # Its close would wait for west.
-    mount_point, _ = cluster.start_mount("mount")
+    mount_gid = cluster.allocate_gid()
+    mount_point, _ = cluster.start_mount("mount", gid=mount_gid)
     rates = os.open(mount_point / "west/rates", os.O_RDONLY)
     ledger = os.open(mount_point / "ledger", os.O_RDWR)
-    if IS_DOWNGRADE:
-        fcntl.fcntl(ledger, fcntl.F_OFD_SETLKW, encode_lock(fcntl.F_WRLCK, 1))
+
+    def start_locker():
+        if IS_DOWNGRADE:
+            fcntl.fcntl(ledger, fcntl.F_OFD_SETLKW, encode_lock(fcntl.F_WRLCK, 1))
+        if not IS_CONTROL:
+            drop_packets(f"meta skgid {mount_gid} ip daddr {cluster.groups['west'].subnet}")
+            clerk_rates.append(b"entry")
+        request = encode_lock(fcntl.F_RDLCK if IS_DOWNGRADE else fcntl.F_WRLCK, 2)
+        command = [sys.executable, "-c", LOCKER_SOURCE, str(ledger), request.hex()]
+        return cluster.start_process("locker", command, pass_fds=[rates, ledger])
+
+    def start_revalidation():
+        """Returns None if this process missed the 3 s for which the mount keeps the grant."""
+        locker = start_locker()
+        if poll_until(lambda: clerk_ledger.test_lock(1, 1), 20):
+            return locker
+        restore_packets()
+        assert locker.wait(60) == 0
+        fcntl.fcntl(ledger, fcntl.F_OFD_SETLK, encode_lock(fcntl.F_UNLCK, 2))
+        return None
+
     if IS_CONTROL:
         clerk_lock = clerk_ledger.lock(1, 1)
-    else:
-        cluster.groups["west"].stop_members()
-    request = encode_lock(fcntl.F_RDLCK if IS_DOWNGRADE else fcntl.F_WRLCK, 2)
-    command = [sys.executable, "-c", LOCKER_SOURCE, str(ledger), request.hex()]
-    locker = cluster.start_process("locker", command, pass_fds=[rates, ledger])
-    if IS_CONTROL:
+        locker = start_locker()
         wait_until(lambda: "ledger" in cluster.root.find_primary().run_admin("waits").stdout)
     else:
-        wait_until(lambda: clerk_ledger.test_lock(1, 1))
+        locker = wait_until(start_revalidation, 60)
     locker.send_signal(SIGNAL_NUMBER)
     try:
         exit_status = locker.wait(15)

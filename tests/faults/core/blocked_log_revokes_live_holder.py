@@ -37,10 +37,10 @@ def check_retention(environment, is_control):
     read_descriptor, write_descriptor = os.pipe()
     environment.start_server("--lease-seconds", LEASE_SECONDS, stderr=write_descriptor)
     holder = environment.start_client("holder")
-    holder.run_command("file = client.open('ledger', 'c+'); lock = file.lock(0, 4096)")
+    holder.run_source("file = client.open('ledger', 'c+'); lock = file.lock(0, 4096)")
     waiter = environment.start_client("waiter")
-    waiter.run_command("file = client.open('ledger')")
-    waiter.send_command("lock = file.lock(0, 4096, timeout=100)")
+    waiter.run_source("file = client.open('ledger')")
+    waiter.send_source("lock = file.lock(0, 4096, timeout=100)")
     time.sleep(0.5)
 
     fill_pipe(write_descriptor)

@@ -20,10 +20,10 @@ def check_directory(environment, is_control):
     creator = environment.start_client("creator")
     mount_point, _ = environment.start_mount("mount")
     job = environment.start_agent()
-    job.run_command(f"path = {mount_point + '/month-end'!r}")
+    job.run_source(f"path = {mount_point + '/month-end'!r}")
     stall_path.touch()
-    creator.send_command("client.make_directory('month-end')")
-    job.send_command(
+    creator.send_source("client.make_directory('month-end')")
+    job.send_source(
         "while not os.path.exists(path): time.sleep(0.01)\n"
         "os.makedirs(path, exist_ok=True); os.chdir(path)"
     )

@@ -27,11 +27,11 @@ def check_content(environment, is_control):
                 raise ConnectionResetError  # The proxy closes the connection without the reply.
 
     proxy.on_record = withhold_reply
-    creator.send_command("journal = client.open('journal', 'w+')")
+    creator.send_source("journal = client.open('journal', 'w+')")
     harness.wait_until(lambda: proxy.is_partitioned, 10, "the reply to the creation")
     proxy.on_record = lambda record, is_from_client: time.sleep(0.15)  # The creator's latency.
-    appender.run_command("journal = client.open('journal', 'r+')")
-    appender.send_command("journal.append(b'entry')")
+    appender.run_source("journal = client.open('journal', 'r+')")
+    appender.send_source("journal.append(b'entry')")
     if not is_control:
         environment.stop_server()
         environment.start_server()
@@ -40,7 +40,7 @@ def check_content(environment, is_control):
         reply = agent.receive_reply(15)
         if not reply or reply["error"]:
             raise harness.HarnessError(f"the append or the open failed: reply={reply}")
-    content = appender.run_command("journal.read(0, 100).decode()")
+    content = appender.run_source("journal.read(0, 100).decode()")
     return content == "entry", "the file has 'entry'", f"the file has {content!r}"
 
 

@@ -24,17 +24,17 @@ def check_retention(environment, is_control):
 
     environment.start_server("--lease-seconds", LEASE_SECONDS)
     holder = environment.start_client("holder")
-    holder.run_command("file = client.open('ledger', 'c+'); lock = file.lock(0, 4096)")
-    holder.run_command("file.write(0, b'first', stable=False)")
+    holder.run_source("file = client.open('ledger', 'c+'); lock = file.lock(0, 4096)")
+    holder.run_source("file.write(0, b'first', stable=False)")
     holder.pause_process()  # Only so that the stall precedes the reclaim.
     environment.stop_server()
     environment.start_server("--lease-seconds", LEASE_SECONDS, environment=variables)
     if is_control:
         holder.resume_process()
-        holder.run_command("file.commit()")
+        holder.run_source("file.commit()")
     stall_path.touch()
     holder.resume_process()
-    holder.send_command("file.write(0, b'later')")
+    holder.send_source("file.write(0, b'later')")
     time.sleep(2 * LEASE_SECONDS + 2)
     stall_path.unlink()
     write = holder.receive_reply(60)

@@ -23,26 +23,26 @@ def check_retention(environment, is_control):
     other = environment.start_client("other")
     holder = environment.start_client("holder")
     for agent in (other, holder):
-        agent.run_command(SOURCE)
-        agent.run_command(
+        agent.run_source(SOURCE)
+        agent.run_source(
             "first, second = (client.open(name, 'c+', delegation=False) for name in 'ab')"
         )
-    other.run_command("lock = second.lock(5000 * 8192)")
-    holder.run_command("assert lock_record(first, 1, 0) == 0")
+    other.run_source("lock = second.lock(5000 * 8192)")
+    holder.run_source("assert lock_record(first, 1, 0) == 0")
     lock_count = LOCK_LIMIT - (100 if is_control else 20)
-    holder.run_command(
+    holder.run_source(
         f"for index in range({lock_count}): assert lock_record(second, 1, index) == 0"
     )
-    holder.run_command(
+    holder.run_source(
         "threads = [threading.Thread(target=lock_record, args=(second, 10 + index, 5000 + index))"
         " for index in range(24)]"
     )
-    holder.run_command("for thread in threads: thread.start()")
+    holder.run_source("for thread in threads: thread.start()")
     time.sleep(0.5)
-    other.run_command("lock.release()")
-    holder.run_command("for thread in threads: thread.join()")
-    status = holder.run_command("lock_record(first, 1, 0, lock_type=1)")
-    lost_count = holder.run_command("client.get_statistics().lost_lock_count")
+    other.run_source("lock.release()")
+    holder.run_source("for thread in threads: thread.join()")
+    status = holder.run_source("lock_record(first, 1, 0, lock_type=1)")
+    lost_count = holder.run_source("client.get_statistics().lost_lock_count")
     return (
         lost_count == 0,
         "the downgrade succeeds or fails with ENOSPC, and no lock is lost",

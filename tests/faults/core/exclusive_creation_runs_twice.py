@@ -31,10 +31,10 @@ def check_creation(environment, is_control):
                 raise ConnectionResetError
 
     proxy.on_record = drop_creation_reply
-    creator.send_command("client.open('request-17', 'x+').close()")
+    creator.send_source("client.open('request-17', 'x+').close()")
     harness.wait_until(created.is_set, 10, "the reply to OPEN")
     creator.pause_process()
-    remover.run_command("client.remove('request-17')")
+    remover.run_source("client.remove('request-17')")
     if not is_control:
         environment.stop_server()
         environment.start_server(*OPTIONS)

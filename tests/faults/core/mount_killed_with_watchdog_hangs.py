@@ -35,9 +35,9 @@ def check_kill(environment, is_control):
     proxy = harness.Proxy()
     mount_point, mount = environment.start_mount("mount", proxy.address)
     writer = environment.start_client("writer")
-    writer.run_command("file = client.open('ledger', 'c+')")
+    writer.run_source("file = client.open('ledger', 'c+')")
     locker = environment.start_agent()
-    locker.run_command(f"descriptor = os.open({mount_point + '/ledger'!r}, os.O_RDWR)")
+    locker.run_source(f"descriptor = os.open({mount_point + '/ledger'!r}, os.O_RDWR)")
     watchdog_id = find_watchdog(mount.pid)
 
     def partition_during_refresh(record, is_from_client):
@@ -45,8 +45,8 @@ def check_kill(environment, is_control):
             proxy.is_partitioned = True
 
     def try_block_lock():
-        writer.run_command("file.append(b'record')")
-        locker.send_command(
+        writer.run_source("file.append(b'record')")
+        locker.send_source(
             "fcntl.lockf(descriptor, fcntl.LOCK_EX); fcntl.lockf(descriptor, fcntl.LOCK_UN)"
         )
         harness.wait_until(

@@ -16,10 +16,10 @@ def check_report(environment, is_control):
     mount_point, _ = environment.start_mount("mount", proxy.address)
     locker, opener = environment.start_agent(), environment.start_agent()
     writer = environment.start_client("writer")
-    writer.run_command("report = client.open('report', 'x+'); report.write(0, b'initial')")
-    locker.run_command(f"guard = os.open('{mount_point}/job.lock', os.O_RDWR | os.O_CREAT)")
+    writer.run_source("report = client.open('report', 'x+'); report.write(0, b'initial')")
+    locker.run_source(f"guard = os.open('{mount_point}/job.lock', os.O_RDWR | os.O_CREAT)")
     if not is_control:
-        locker.run_command("fcntl.lockf(guard, fcntl.LOCK_EX)")
+        locker.run_source("fcntl.lockf(guard, fcntl.LOCK_EX)")
 
     def withhold_reply(record, is_from_client):
         if not is_from_client and SETATTR_RESULT in record:
@@ -27,12 +27,12 @@ def check_report(environment, is_control):
             proxy.on_record = lambda record, is_from_client: None
 
     proxy.on_record = withhold_reply
-    opener.send_command(f"os.open('{mount_point}/report', os.O_WRONLY | os.O_TRUNC)")
-    harness.wait_until(lambda: writer.run_command("report.get_size()") == 0, 10, "the truncation")
-    writer.run_command("report.write(0, b'current'); client.open('job.lock').lock()")
+    opener.send_source(f"os.open('{mount_point}/report', os.O_WRONLY | os.O_TRUNC)")
+    harness.wait_until(lambda: writer.run_source("report.get_size()") == 0, 10, "the truncation")
+    writer.run_source("report.write(0, b'current'); client.open('job.lock').lock()")
     proxy.is_partitioned = False
     error = opener.receive_reply(15)["error"]
-    content = writer.run_command("report.read(0, 100).decode()")
+    content = writer.run_source("report.read(0, 100).decode()")
     return (
         content == "current",
         "one truncation, so the report has 'current'",

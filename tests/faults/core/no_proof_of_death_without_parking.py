@@ -12,7 +12,7 @@ def check_release(environment, is_control):
     environment.start_server(*([] if is_control else ["--park-timeout-ms", 400]))
     waiter = environment.start_client("waiter")
     holder = environment.start_client("holder")
-    holder.run_command("file = client.open('ledger', 'c+'); lock = file.lock(0, 4096)")
+    holder.run_source("file = client.open('ledger', 'c+'); lock = file.lock(0, 4096)")
     holder.process.kill()
     holder.process.wait()
     lock = waiter.try_command("client.open('ledger').lock(0, 4096, timeout=20)")

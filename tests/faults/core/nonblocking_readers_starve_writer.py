@@ -23,11 +23,11 @@ def check_fairness(environment, is_control):
     environment.start_server()
     writer, *readers = (environment.start_client("client") for _ in range(4))
     for agent in (writer, *readers):
-        agent.run_command("file = client.open('ledger', 'c+')")
+        agent.run_source("file = client.open('ledger', 'c+')")
     for reader in readers:
-        reader.run_command(READER_SOURCE)
+        reader.run_source(READER_SOURCE)
         timeout = None if is_control else 0
-        reader.run_command(f"threading.Thread(target=read_records, args=[{timeout}]).start()")
+        reader.run_source(f"threading.Thread(target=read_records, args=[{timeout}]).start()")
         time.sleep(0.033)
     lock = writer.try_command("file.lock(0, 4096, timeout=10).release()")
     return (

@@ -23,25 +23,25 @@ def check_revocation(environment, is_control):
     # The default of 1 s would make the order of the steps depend on the host's load.
     environment.start_server("--park-timeout-ms", 10000)
     holder = environment.start_client("holder")
-    holder.run_command("file = client.open('ledger', 'c+'); file.write(0, b'before')")
+    holder.run_source("file = client.open('ledger', 'c+'); file.write(0, b'before')")
     writer = environment.start_client("writer")
-    writer.run_command("guard = client.open('guard', 'c+'); lock = guard.lock(0, 1)")
-    writer.run_command("file = client.open('ledger')")
+    writer.run_source("guard = client.open('guard', 'c+'); lock = guard.lock(0, 1)")
+    writer.run_source("file = client.open('ledger')")
     listing = json.loads(environment.run_admin("--json", "clients").stdout)
     holder.pause_process()
     if not is_control:
-        writer.send_command("file.write(0, b'after!')")
+        writer.send_source("file.write(0, b'after!')")
         harness.wait_until(
             lambda: "ledger" in environment.run_admin("waits").stdout, 10, "the parked write"
         )
     environment.run_admin("revoke", str(find_client_id(listing, "writer"))).check_returncode()
     if is_control:
-        writer.send_command("file.write(0, b'after!')")
+        writer.send_source("file.write(0, b'after!')")
     holder.resume_process()
     reply = writer.receive_reply(15)
     if reply is None:
         raise harness.HarnessError("the write did not return within 15 s")
-    data = holder.run_command("file.read(0, 6).decode()")
+    data = holder.run_source("file.read(0, 6).decode()")
     return (
         reply["error"] is not None and data == "before",
         "the revoked client's write fails, and the file contains 'before'",

@@ -37,16 +37,16 @@ def measure_reads():
 def check_isolation(environment, is_control):
     environment.start_server()
     holder, reader = map(environment.start_client, ("holder", "reader"))
-    holder.run_command("file = client.open('ledger', 'c+')")
-    reader.run_command("file = client.open('other', 'c+', delegation=False)")
-    reader.run_command("file.write(0, b'x' * (1 << 20))")
-    reader.run_command(READER_SOURCE)
+    holder.run_source("file = client.open('ledger', 'c+')")
+    reader.run_source("file = client.open('other', 'c+', delegation=False)")
+    reader.run_source("file.write(0, b'x' * (1 << 20))")
+    reader.run_source(READER_SOURCE)
     holder.pause_process()
     writers = environment.start_agent()
-    writers.run_command(WRITER_SOURCE)
-    writers.run_command(f"start_writers({20 if is_control else 24})")
+    writers.run_source(WRITER_SOURCE)
+    writers.run_source(f"start_writers({20 if is_control else 24})")
     time.sleep(2)
-    read_count, max_seconds = reader.run_command("measure_reads()", timeout=100)
+    read_count, max_seconds = reader.run_source("measure_reads()", timeout=100)
     return (
         max_seconds < MAX_SECONDS,
         f"each 1 MiB read of the other file takes less than {MAX_SECONDS} s",

@@ -16,25 +16,25 @@ def check_pending_calls(environment, is_control, calls):
     cases = []
     for index, (interface, source) in enumerate(calls):
         for name in (f"lock{index}", f"data{index}", f"data{index}.new"):
-            next_holder.run_command(
+            next_holder.run_source(
                 f"with client.open({name!r}, 'c+') as file: file.write(0, b'old')"
             )
         proxy = harness.Proxy()
         if interface == "library":
             holder = environment.start_client("holder", proxy.address)
-            holder.run_command(f"path = 'data{index}'; guard = client.open('lock{index}')")
-            holder.run_command("lock = guard.lock()")
+            holder.run_source(f"path = 'data{index}'; guard = client.open('lock{index}')")
+            holder.run_source("lock = guard.lock()")
         else:
             mount_point, _ = environment.start_mount(f"mount{index}", proxy.address)
             holder = environment.start_agent()
-            holder.run_command(f"path = '{mount_point}/data{index}'")
-            holder.run_command(f"guard = open('{mount_point}/lock{index}', 'r+')")
-            holder.run_command("fcntl.lockf(guard, fcntl.LOCK_EX)")
+            holder.run_source(f"path = '{mount_point}/data{index}'")
+            holder.run_source(f"guard = open('{mount_point}/lock{index}', 'r+')")
+            holder.run_source("fcntl.lockf(guard, fcntl.LOCK_EX)")
         cases.append((holder, proxy))
 
     for (holder, proxy), (_, source) in zip(cases, calls):
         proxy.is_partitioned = True
-        holder.send_command(source)
+        holder.send_source(source)
 
     def end_partitions():
         for _, proxy in cases:
@@ -50,7 +50,7 @@ def check_pending_calls(environment, is_control, calls):
         time.sleep(LEASE_SECONDS / 3)
         results = end_partitions()
     for index in range(len(calls)):
-        next_holder.run_command(
+        next_holder.run_source(
             (
                 f"with client.open('lock{index}') as guard, guard.lock():\n    with"
                 f" client.open('data{index}', 'w+') as file: file.write(0, {NEXT_DATA.encode()!r})"

@@ -17,13 +17,13 @@ TIMEOUT_SECONDS = 20
 def check_reclaim(environment, is_control):
     environment.start_server("--lease-seconds", LEASE_SECONDS)
     holder = environment.start_client("holder")
-    holder.run_command("file = client.open('ledger', 'c+', permissions=0o666); lock = file.lock()")
+    holder.run_source("file = client.open('ledger', 'c+', permissions=0o666); lock = file.lock()")
     if not is_control:
-        holder.run_command("os.setuid(65534)")
-    holder.run_command("file.write(0, b'before')")
+        holder.run_source("os.setuid(65534)")
+    holder.run_source("file.write(0, b'before')")
     environment.stop_server(signal.SIGTERM)
     environment.start_server("--lease-seconds", LEASE_SECONDS)
-    holder.send_command("file.write(0, b'after')")
+    holder.send_source("file.write(0, b'after')")
     write = holder.receive_reply(TIMEOUT_SECONDS)
     lock = environment.start_client("other").try_command("client.open('ledger').lock(timeout=1)")
     if "--require-lock" in sys.argv:

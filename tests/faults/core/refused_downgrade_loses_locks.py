@@ -39,24 +39,24 @@ class LimitHidingProxy(harness.Proxy):
 def check_retry(environment, is_control):
     environment.start_server("--max-locks-per-client", LOCK_LIMIT)
     holder = environment.start_client("holder", LimitHidingProxy().address)
-    holder.run_command(SOURCE)
-    holder.run_command("files = [client.open(name, 'c+', delegation=False) for name in 'abcde']")
-    holder.run_command("for file in files: assert lock_range(file, 0, 65536, EXCLUSIVE) == 0")
+    holder.run_source(SOURCE)
+    holder.run_source("files = [client.open(name, 'c+', delegation=False) for name in 'abcde']")
+    holder.run_source("for file in files: assert lock_range(file, 0, 65536, EXCLUSIVE) == 0")
     # Each downgrade splits a lock into three.
-    holder.run_command(
+    holder.run_source(
         f"for index in range({REFUSAL_COUNT // 2 - (100 if is_control else 2)}):"
         " assert lock_range(files[index % 4], index * 2 + 1, 1, SHARED) == 0",
         timeout=100,
     )
-    holder.run_command(
+    holder.run_source(
         "statuses = []; thread = threading.Thread("
         "target=lambda: statuses.append(lock_range(files[4], 1, 1, SHARED)))"
     )
-    holder.run_command(f"thread.start(); thread.join({20 if is_control else 1})")
-    has_waited = holder.run_command("thread.is_alive()")
-    holder.run_command("files[0].close(); thread.join()")
-    lost_count = holder.run_command("client.get_statistics().lost_lock_count")
-    actual = (has_waited, holder.run_command("statuses"), lost_count)
+    holder.run_source(f"thread.start(); thread.join({20 if is_control else 1})")
+    has_waited = holder.run_source("thread.is_alive()")
+    holder.run_source("files[0].close(); thread.join()")
+    lost_count = holder.run_source("client.get_statistics().lost_lock_count")
+    actual = (has_waited, holder.run_source("statuses"), lost_count)
     expected = (not is_control, [0], 0)
     return actual == expected, f"(has_waited, statuses, lost_count) = {expected}", actual
 

@@ -24,14 +24,14 @@ def check_mode(environment, is_control):
     first_mount, _ = environment.start_mount("first", proxy.address)
     second_mount, _ = environment.start_mount("second")
     first, second = environment.start_agent(), environment.start_agent()
-    first.run_command(f"ledger = os.open('{first_mount}/ledger', os.O_RDWR | os.O_CREAT, 0o644)")
+    first.run_source(f"ledger = os.open('{first_mount}/ledger', os.O_RDWR | os.O_CREAT, 0o644)")
     stall_path.touch()
-    first.send_command("os.fchmod(ledger, 0o666)")
+    first.send_source("os.fchmod(ledger, 0o666)")
     if first.receive_reply(5) is None:
         stall_path.unlink()
         reply = first.receive_reply(60)
         return bool(reply) and not reply["error"], "fchmod succeeds once it is durable", reply
-    second.send_command(f"os.chmod('{second_mount}/ledger', 0o600)")
+    second.send_source(f"os.chmod('{second_mount}/ledger', 0o600)")
     time.sleep(1)
     if is_control:
         stall_path.unlink()
@@ -44,7 +44,7 @@ def check_mode(environment, is_control):
     reply = second.receive_reply(10)
     if not reply or reply["error"]:
         raise harness.HarnessError(f"chmod failed: reply={reply}")
-    first.run_command("os.fsync(ledger)")
+    first.run_source("os.fsync(ledger)")
     mode = os.stat(f"{second_mount}/ledger").st_mode & 0o777
     return mode == 0o600, "mode 600, from the later call", f"mode {mode:o}"
 

@@ -26,8 +26,8 @@ def find_client_id(node, name):
 def check_revocation(environment, is_control):
     environment.start_server()
     holder = environment.start_client("holder")
-    holder.run_command("file = client.open('ledger', 'c+'); lock = file.lock(0, 4096)")
-    holder.run_command("file.write(0, b'before')")
+    holder.run_source("file = client.open('ledger', 'c+'); lock = file.lock(0, 4096)")
+    holder.run_source("file.write(0, b'before')")
     listing = environment.run_admin("--json", "clients").stdout
     client_id = find_client_id(json.loads(listing), "holder")
     if client_id is None:
@@ -44,7 +44,7 @@ def check_revocation(environment, is_control):
     holder.resume_process()
     write = holder.try_command("file.write(0, b'after!')")
     competitor = environment.start_client("competitor")
-    data = competitor.run_command(
+    data = competitor.run_source(
         "(file := client.open('ledger')).read(0, 6).decode()", timeout=100
     )
     lock = competitor.try_command("file.lock(0, 4096, timeout=3)")

@@ -41,16 +41,16 @@ STATUS_NAMES = {0: "OK", 1: "WOULD_BLOCK", 5: "LOCK_LOST"}
 def check_retention(environment, is_control):
     environment.start_server()
     writer = environment.start_client("writer")
-    writer.run_command(
+    writer.run_source(
         "file = client.open('ledger', 'c+', delegation=False); file.set_size(64 << 20)"
     )
-    writer.run_command(LOCK_SOURCE)
-    writer.run_command(f"lock_fields({1 if is_control else 127})")
+    writer.run_source(LOCK_SOURCE)
+    writer.run_source(f"lock_fields({1 if is_control else 127})")
     scanner = environment.start_client("scanner")
-    scanner.run_command("other_file = client.open('report', 'c+'); lock = other_file.lock(0, 4096)")
-    scanner.run_command("file = client.open('ledger', 'r')")
-    scanner.run_command(SCAN_SOURCE)
-    statuses = [STATUS_NAMES.get(code, code) for code in scanner.run_command("scan_records()")]
+    scanner.run_source("other_file = client.open('report', 'c+'); lock = other_file.lock(0, 4096)")
+    scanner.run_source("file = client.open('ledger', 'r')")
+    scanner.run_source(SCAN_SOURCE)
+    statuses = [STATUS_NAMES.get(code, code) for code in scanner.run_source("scan_records()")]
     write = scanner.try_command("other_file.write(0, b'data')")
     return (
         write["error"] is None and statuses == ["OK"],

@@ -22,8 +22,8 @@ def check_exclusion(environment, is_control):
     environment.start_server()
     proxy = harness.Proxy()
     holder = environment.start_client("holder", proxy.address)
-    holder.run_command("file = client.open('ledger', 'c+'); lock = file.lock(0, 4096)")
-    holder.run_command("file.write(0, b'old')")
+    holder.run_source("file = client.open('ledger', 'c+'); lock = file.lock(0, 4096)")
+    holder.run_source("file.write(0, b'old')")
 
     reply_times = []
 
@@ -49,9 +49,9 @@ def check_exclusion(environment, is_control):
         ),
         timeout=40,
     )
-    remaining = holder.run_command("file.lease_remaining")
+    remaining = holder.run_source("file.lease_remaining")
     new_lock = holder.try_command("second_lock = file.lock(4096, 4096, timeout=1)")
-    data = holder.run_command("file.read(0, 3).decode()") if remaining > 1 else None
+    data = holder.run_source("file.read(0, 3).decode()") if remaining > 1 else None
     has_overlap = result["error"] is None and (remaining > 0 or new_lock["error"] is None)
     return (
         not has_overlap,

@@ -20,12 +20,12 @@ def run_call(call):
 
 
 def measure_shutdown(agent, call):
-    agent.run_command(THREAD_SOURCE)
-    agent.run_command(
+    agent.run_source(THREAD_SOURCE)
+    agent.run_source(
         f"threading.Thread(target=run_call, args=[lambda: {call}], daemon=True).start()"
     )
     time.sleep(0.5)
-    agent.send_command("client.close()")
+    agent.send_source("client.close()")
     reply = agent.receive_reply(MAX_SECONDS)
     return call, reply and round(reply["seconds"], 1)
 
@@ -33,9 +33,9 @@ def measure_shutdown(agent, call):
 def check_shutdown(environment, is_control):
     environment.start_server()
     holder, tester, reader = map(environment.start_client, ("holder", "tester", "reader"))
-    holder.run_command("file = client.open('ledger', 'c+'); file.write(0, b'data')")
+    holder.run_source("file = client.open('ledger', 'c+'); file.write(0, b'data')")
     for agent in (tester, reader):
-        agent.run_command("file = client.open('ledger')")
+        agent.run_source("file = client.open('ledger')")
     holder.pause_process()
     results = [measure_shutdown(tester, "file.lock()" if is_control else "file.test_lock()")]
     environment.stop_server()

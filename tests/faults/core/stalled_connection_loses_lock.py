@@ -43,11 +43,11 @@ def check_retention(environment, is_control):
     run_nft("add chain inet faults input { type filter hook input priority 0; }")
     environment.start_server("--lease-seconds", LEASE_SECONDS)
     holder = environment.start_client("holder")
-    holder.run_command("file = client.open('ledger', 'c+'); lock = file.lock(0, 4096)")
-    holder.run_command(WRITER_SOURCE)
+    holder.run_source("file = client.open('ledger', 'c+'); lock = file.lock(0, 4096)")
+    holder.run_source(WRITER_SOURCE)
     competitor = environment.start_client("competitor")
-    competitor.run_command("file = client.open('ledger')")
-    competitor.send_command("lock = file.lock(0, 4096, timeout=200)")
+    competitor.run_source("file = client.open('ledger')")
+    competitor.send_source("lock = file.lock(0, 4096, timeout=200)")
     time.sleep(1)
 
     durations = []
@@ -57,9 +57,9 @@ def check_retention(environment, is_control):
         stall_connection(holder)
         start_time = time.monotonic()
         has_result = f"bool(errors) or write_times[-1] > {start_time + 0.5}"
-        harness.wait_until(lambda: holder.run_command(has_result), 60, "the holder's next write")
+        harness.wait_until(lambda: holder.run_source(has_result), 60, "the holder's next write")
         durations.append(round(time.monotonic() - start_time, 1))
-        errors = holder.run_command("errors")
+        errors = holder.run_source("errors")
         if errors:
             break
     grant = competitor.receive_reply(0.5)

@@ -15,7 +15,7 @@ def check_ledger(environment, is_control):
     proxy = harness.Proxy()
     mount_point, _ = environment.start_mount("mount", proxy.address, "shared_mappings")
     job, successor = environment.start_agent(), environment.start_client("successor")
-    job.run_command(
+    job.run_source(
         f"os.chdir({mount_point!r}); guard = os.open('job.lock', os.O_RDWR | os.O_CREAT)\n"
         "fcntl.lockf(guard, fcntl.LOCK_EX)\n"
         "ledger = os.open('ledger', os.O_RDWR | os.O_CREAT | os.O_SYNC)\n"
@@ -27,19 +27,19 @@ def check_ledger(environment, is_control):
             proxy.is_partitioned = True
 
     proxy.on_record = start_partition
-    job.run_command("mapping[:] = b'REVOKED'")
+    job.run_source("mapping[:] = b'REVOKED'")
     call = "os.open('ledger', os.O_WRONLY | os.O_TRUNC)"
     if is_control:
         call, proxy.is_partitioned = "os.ftruncate(ledger, 0)", True
-    job.send_command(call)
+    job.send_source(call)
     harness.wait_until(lambda: proxy.is_partitioned, 10, "the write-back")
-    successor.run_command(
+    successor.run_source(
         "lock = client.open('job.lock').lock(); ledger = client.open('ledger')\n"
         "ledger.write(0, b'current')"
     )
     proxy.is_partitioned = False
     error = job.receive_reply(15)["error"]
-    content = successor.run_command("ledger.read(0, 100).decode()")
+    content = successor.run_source("ledger.read(0, 100).decode()")
     return (
         content == "current",
         "the call fails, and the ledger has 'current'",

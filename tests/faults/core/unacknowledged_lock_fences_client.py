@@ -13,18 +13,18 @@ import harness
 def check_continuation(environment, is_control):
     environment.start_server("--lease-seconds", 4)
     waiter, holder = map(environment.start_client, ("waiter", "holder"))
-    waiter.run_command("other_file = client.open('report', 'c+')")
-    holder.run_command(
+    waiter.run_source("other_file = client.open('report', 'c+')")
+    holder.run_source(
         "file = client.open('ledger', 'c+', delegation=False); lock = file.lock(0, 10)"
     )
-    waiter.send_command(
+    waiter.send_source(
         "client.open('ledger').lock(0, 10)"
         if is_control
         else "client.open_and_lock('ledger', 0, 10)"
     )
     time.sleep(0.3)
     waiter.pause_process()
-    holder.run_command("lock.release(); time.sleep(0.1); file.lock(0, 10).release()")
+    holder.run_source("lock.release(); time.sleep(0.1); file.lock(0, 10).release()")
     waiter.resume_process()
     lock = waiter.receive_reply()
     write = waiter.try_command("other_file.write(0, b'data')")

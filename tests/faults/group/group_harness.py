@@ -6,6 +6,7 @@ namespaces. Each member has its own group ID, by which nftables rules identify i
 
 import contextlib
 import json
+import math
 import os
 import pathlib
 import secrets
@@ -13,30 +14,24 @@ import shutil
 import signal
 import subprocess
 import sys
-import tempfile
-import threading
 import time
-import traceback
 
+import common
 import rangefs
+from common import IS_CONTROL, PROGRAM, HarnessError, poll_until  # noqa: F401
 
 # A finalizer would wait without a timeout for a group that does not serve.
 rangefs.File.__del__ = rangefs.Client.__del__ = lambda self: None
 
-PROGRAM = os.path.join(os.environ["RANGEFS_BUILD_DIRECTORY"], "rangefs")
-PREVIOUS_BUILD = os.path.join(os.environ["RANGEFS_0_4_0"], "build")
-PREVIOUS_PROGRAM = os.path.join(PREVIOUS_BUILD, "rangefs")
+PREVIOUS_BUILD = common.get_build_directory("0.4.0")
+PREVIOUS_PROGRAM = common.get_program("0.4.0")
 ETCD_ADDRESS = "127.0.1.100"
 ETCD_URL = f"http://{ETCD_ADDRESS}:2379"
 BASE_GROUP_ID = 61000
-IS_CONTROL = "--control" in sys.argv
+COMMITS_ON_ALL = "--commit-all" in sys.argv
 RECORD_SIZE = 4096
 STATE_KEY = "/rangefs/groups/main"
 FIXTURE_DIRECTORY = pathlib.Path(__file__).resolve().with_name("fixtures")
-
-
-class HarnessError(Exception):
-    """A step of the set-up failed, so the run says nothing about the product."""
 
 
 def get_index(name):
@@ -48,34 +43,19 @@ def get_address(name):
     return f"127.0.1.{get_index(name)}"
 
 
-def poll_until(predicate, timeout):
-    """Returns the first true result of `predicate`, or its last result after `timeout` seconds."""
-    deadline = time.monotonic() + timeout
-    while not (result := predicate()) and time.monotonic() < deadline:
-        time.sleep(0.1)
-    return result
-
-
 def wait_until(predicate, description, timeout=40):
-    if not (result := poll_until(predicate, timeout)):
-        raise HarnessError(f"timeout of {timeout} s while waiting for {description}")
-    return result
+    return common.wait_until(predicate, timeout, description)
 
 
 def call_with_timeout(function, timeout):
     """Returns the result of `function`, its OSError, or a TimeoutError after `timeout` seconds."""
-    results = []
-
-    def run_function():
-        try:
-            results.append(function())
-        except OSError as error:
-            results.append(error)
-
-    thread = threading.Thread(target=run_function, daemon=True)
-    thread.start()
-    thread.join(timeout)
-    return results[0] if results else TimeoutError(f"no result within {timeout} s")
+    call = common.BackgroundCall(function)
+    call.wait_for_result(timeout)
+    if not call.is_finished():
+        return TimeoutError(f"no result within {timeout} s")
+    if isinstance(call.result, Exception) and not isinstance(call.result, OSError):
+        raise call.result
+    return call.result
 
 
 def make_record(text):
@@ -91,12 +71,12 @@ def parse_record(data):
     return data.rstrip(b".").decode(errors="replace")[:80]
 
 
-class Group:
-    def __init__(self, directory):
-        self.directory = pathlib.Path(directory)
+class Group(common.Workspace):
+    def __init__(self):
+        super().__init__()
+        self.directory = pathlib.Path(self.directory)
         self.members = []
         self.processes = {}
-        self.mountpoints = []
         self.serve_options = []
         self.group_settings = []
         self.log_size_mib = 16
@@ -138,16 +118,15 @@ class Group:
     def write_config(self, members):
         self.members = list(members)
         lines = ["name = 'main'", "secret_file = 'group.key'", *self.group_settings]
+        if COMMITS_ON_ALL:
+            lines.append("commit = 'all'")
         lines.append(f"etcd.endpoints = ['{ETCD_URL}']")
         for name in self.members:
             lines += ["[[member]]", f"name = '{name}'", f"address = '{get_address(name)}'"]
         (self.directory / "group.toml").write_text("\n".join(lines))
 
     def start_process(self, name, command, **options):
-        with open(self.directory / f"{name}.log", "a") as log:
-            self.processes[name] = subprocess.Popen(
-                ["setpriv", "--pdeathsig=KILL", *command], stdout=log, stderr=log, **options
-            )
+        self.processes[name] = self.spawn_process(command, name, **options)
 
     def run_etcdctl(self, *arguments):
         return subprocess.run(
@@ -159,18 +138,7 @@ class Group:
         )
 
     def start_etcd(self):
-        self.start_process(
-            "etcd",
-            [
-                "etcd",
-                f"--data-dir={self.directory}/etcd",
-                f"--listen-client-urls={ETCD_URL}",
-                f"--advertise-client-urls={ETCD_URL}",
-                "--listen-peer-urls=http://127.0.0.1:2380",
-                "--heartbeat-interval=25",
-                "--election-timeout=250",
-            ],
-        )
+        self.processes["etcd"] = self.spawn_etcd(ETCD_URL)
         wait_until(lambda: self.run_etcdctl("get", "key").returncode == 0, "etcd")
 
     def delete_etcd_key(self):
@@ -260,13 +228,17 @@ class Group:
         result = self.run_command(name, "admin", "--json", "group", timeout=2)
         return json.loads(result.stdout) if result.returncode == 0 else {}
 
-    def find_primary(self, in_sync=(), candidates=None):
+    def find_primary(self, in_sync=(), candidates=None, max_lag_seconds=math.inf):
         """Returns the serving member, if all of `in_sync` are reachable and in sync."""
         for name in candidates or self.list_running_members():
             status = self.get_status(name)
             if status.get("serving"):
-                members = status["members"]
-                if set(in_sync) <= {m["name"] for m in members if m["in_sync"] and m["reachable"]}:
+                if set(in_sync) <= {
+                    member["name"]
+                    for member in status["members"]
+                    if member["in_sync"] and member["reachable"]
+                    if (member.get("lag_milliseconds") or 0) <= 1000 * max_lag_seconds
+                }:
                     return name
         return None
 
@@ -274,16 +246,27 @@ class Group:
         return [name for name in self.processes if len(name) == 1]
 
     def wait_for_primary(self, in_sync=None, timeout=40):
+        """Afterwards, all of `in_sync` have the writes that were acknowledged before this call."""
+        start_time = time.monotonic()
         in_sync = self.list_running_members() if in_sync is None else in_sync
         description = f"a primary with {list(in_sync)} in sync"
-        return wait_until(lambda: self.find_primary(in_sync, in_sync), description, timeout)
+        return wait_until(
+            lambda: self.find_primary(in_sync, in_sync, time.monotonic() - start_time),
+            description,
+            timeout,
+        )
 
     def commits_without(self, primary, name):
-        """Returns whether `primary` serves, and acknowledges writes that member `name` lacks."""
+        """Returns whether `primary` serves, and member `name` is no voter. 0.4.0 says in_sync."""
         status = self.get_status(primary)
         return status.get("serving") and not any(
-            member["name"] == name and member["in_sync"] for member in status["members"]
+            member["name"] == name and member.get("voter", member["in_sync"])
+            for member in status["members"]
         )
+
+    def get_member_status(self, reporter, name):
+        members = self.get_status(reporter).get("members", [])
+        return next((member for member in members if member["name"] == name), {})
 
     def move_primary(self, name):
         def is_moved():
@@ -298,20 +281,12 @@ class Group:
         return rangefs.Client([get_address(name) for name in names or self.members], **options)
 
     def mount_export(self, name, members=None):
-        mountpoint = self.directory / name
-        mountpoint.mkdir()
         addresses = ",".join(get_address(member) for member in members or self.members)
-        self.start_process(name, [PROGRAM, "mount", addresses, mountpoint])
-        self.mountpoints.append(mountpoint)
-        wait_until(lambda: os.path.ismount(mountpoint), f"the mount {name}")
-        return mountpoint
+        self.processes[name] = self.spawn_mount(addresses, name)
+        return self.directory / name
 
     def mount_tmpfs(self, name, size_mib):
-        mountpoint = self.directory / name
-        mountpoint.mkdir()
-        command = ["mount", "-t", "tmpfs", "-o", f"size={size_mib}m,mode=700", "tmpfs", mountpoint]
-        subprocess.run(command, check=True, timeout=20)
-        self.mountpoints.append(mountpoint)
+        self.create_tmpfs(name, f"size={size_mib}m,mode=700")
 
     def read_log(self, name):
         return (self.directory / f"{name}.log").read_text(errors="replace")
@@ -322,12 +297,6 @@ class Group:
         in_sync = [member["name"] for member in status.get("members", []) if member["in_sync"]]
         return f"{name}: { {key: status[key] for key in keys if key in status} } in_sync={in_sync}"
 
-    def print_logs(self, line_count=15):
-        for path in sorted(self.directory.glob("*.log")):
-            if path.stem != "etcd":
-                lines = self.read_log(path.stem).splitlines()[-line_count:]
-                print(f"--- {path.name}", *lines, sep="\n")
-
     def kill_host_mounts(self):
         """Ends the processes of `serve --mount`, which outlive their servers."""
         for path in self.directory.glob("?/mount.lock"):
@@ -336,47 +305,14 @@ class Group:
                 if self.directory.name in pathlib.Path(f"/proc/{process_id}/cmdline").read_text():
                     os.kill(process_id, signal.SIGKILL)
 
-    def clean_up(self):
-        for process in self.processes.values():
+    def close(self):
+        for process in self.child_processes:
             process.kill()
         self.kill_host_mounts()
-        for mountpoint in reversed(self.mountpoints):
-            subprocess.run(
-                ["umount", "-c", "-f", "-l", mountpoint], capture_output=True, timeout=20
-            )
-        for process in self.processes.values():
-            process.wait(60)
-        shutil.rmtree(self.directory, ignore_errors=True)
+        super().close()
 
 
 def run_scenario(scenario, timeout=180):
-    """Runs `scenario(group)`, which returns (is_correct, expected, actual), and exits."""
-
-    def raise_timeout(*_):
-        raise HarnessError(f"the scenario was terminated or exceeded timeout={timeout} s")
-
-    signal.signal(signal.SIGALRM, raise_timeout)
-    signal.signal(signal.SIGTERM, raise_timeout)
-    signal.alarm(timeout)
-    sys.stdout.reconfigure(line_buffering=True)
-    exit_status = 2
-    group = None
-    try:
-        group = Group(tempfile.mkdtemp(prefix="group-"))
-        is_correct, expected, actual = scenario(group)
-        if "--verbose" in sys.argv:
-            group.print_logs(40)
-        print(f"expected: {expected}\nactual:   {actual}")
-        exit_status = 0 if is_correct else 1
-    except BaseException:
-        if group:
-            group.print_logs()
-        traceback.print_exc()
-    finally:
-        signal.alarm(0)
-        try:
-            if group:
-                group.clean_up()
-        finally:
-            # Clients of a stopped group would wait in the interpreter's exit handlers.
-            os._exit(exit_status)
+    """`scenario(group)` returns (is_correct, expected, actual)."""
+    group = Group()
+    common.report_scenario(lambda: scenario(group), group, timeout)

@@ -10,6 +10,7 @@ import json
 import threading
 import time
 
+from common.programs import check_member_export
 from group_harness import IS_CONTROL, run_scenario, wait_until
 
 
@@ -50,7 +51,7 @@ def run_test(group):
     group.start_members("abc")
     group.wait_for_primary()
     group.stop_members("abc")
-    group.check_command("c", "export", group.directory / "exported")
+    check_member_export(group.run_command("c", "export", group.directory / "exported"))
     count = int((group.directory / "exported/ledger").read_bytes())
     expected = f"c, which was listed as in sync, has write {acknowledged_counts[-1]}"
     return count >= acknowledged_counts[-1], expected, f"its last write is {count}"

@@ -29,7 +29,9 @@ def check_service(group):
     if "--sigterm" in sys.argv:
         group.send_signal("a", signal.SIGTERM)
     else:
-        print(group.run_command("a", "admin", "switchover").stderr, end="")
+        result = group.run_command("a", "admin", "switchover", timeout=20)
+        if result.returncode != 0:
+            return False, "the switchover succeeds", result.stderr
     error = call_with_timeout(lambda: ledger.write(0, make_record("record")), 15)
     return (
         error is None,

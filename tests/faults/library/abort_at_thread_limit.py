@@ -12,21 +12,20 @@ from harness import IS_CONTROL, ClientProcess, Server, run_scenario
 def check_client_survives_restart():
     server = Server()
     program = ClientProcess()
-    program.run("from resource import *; limits = getrlimit(RLIMIT_NPROC)")
-    program.run(
-        "setrlimit(RLIMIT_CORE, (0, 0)); os.setuid(65534)"
-    )  # Root is exempt from the limit.
-    program.run(f"client = rangefs.Client({server.address!r})")
-    program.run("ledger = client.open('ledger', 'c+'); lock = ledger.lock()")
+    program.run_source("from resource import *; limits = getrlimit(RLIMIT_NPROC)")
+    # Root is exempt from the limit.
+    program.run_source("setrlimit(RLIMIT_CORE, (0, 0)); os.setuid(65534)")
+    program.run_source(f"client = rangefs.Client({server.address!r})")
+    program.run_source("ledger = client.open('ledger', 'c+'); lock = ledger.lock()")
     if not IS_CONTROL:
-        program.run("setrlimit(RLIMIT_NPROC, (2, limits[1]))")
+        program.run_source("setrlimit(RLIMIT_NPROC, (2, limits[1]))")
     server.restart()
     time.sleep(2)
     expected = "the process reconnects, at the latest when the limit is raised"
-    if program.process.exitcode is not None:
-        return False, expected, f"exitcode={program.process.exitcode}"
-    status, _ = program.try_run("setrlimit(RLIMIT_NPROC, limits); ledger.write(0, b'data')")
-    return status != "pending", expected, f"write: {status}"
+    if program.process.poll() is not None:
+        return False, expected, f"exitcode={program.process.poll()}"
+    status, _ = program.try_source("setrlimit(RLIMIT_NPROC, limits); ledger.write(0, b'data')")
+    return status != "timeout", expected, f"write: {status}"
 
 
 if __name__ == "__main__":

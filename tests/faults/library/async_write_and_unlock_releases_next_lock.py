@@ -12,7 +12,7 @@ def check_second_lock_stays_held():
     other_user = ClientProcess()
     holder = ScenarioProcess("relock_after_async_unlock")
     holder_result = holder.read_line()
-    status, _ = other_user.try_run("lock = client.open('ledger').lock(0, 4096, timeout=3)")
+    status, _ = other_user.try_source("lock = client.open('ledger').lock(0, 4096, timeout=3)")
     return (
         (holder_result, status) != ("ok", "ok"),
         "at most one process has the exclusive lock on record 0",

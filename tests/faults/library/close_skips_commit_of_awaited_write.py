@@ -15,13 +15,13 @@ def check_close_commits_write():
     expected = "the file contains b'new' after a successful close"
     for _ in range(ATTEMPT_COUNT):
         reader = ClientProcess()
-        reader.run("with client.open('ledger', 'c+') as ledger: ledger.write(0, b'old')")
+        reader.run_source("with client.open('ledger', 'c+') as ledger: ledger.write(0, b'old')")
         writer = ScenarioProcess("close_after_async_write")
         writer.send_line(server.process.pid)
         result = writer.read_line()
         server.restart()
-        contents = reader.run("client.open('ledger').read(0, 3)", LEASE_SECONDS + 10)
-        reader.run("client.close()")
+        contents = reader.run_source("client.open('ledger').read(0, 3)", LEASE_SECONDS + 10)
+        reader.run_source("client.close()")
         actual = f"close gave {result}, and the file contains {contents}"
         if result == "ok" and contents != b"new":
             return False, expected, actual

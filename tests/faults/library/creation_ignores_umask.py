@@ -12,11 +12,11 @@ def check_modes():
     Server()
     os.umask(UMASK)
     program = ClientProcess()
-    program.run("client.open('ledger', 'c+').close(); client.make_directory('accounts')")
-    program.run("client.open_and_lock('journal', 0, 1, 'x+')[0].close()")
-    program.run("client.open('shared', 'c+', permissions=0o666).close()")
+    program.run_source("client.open('ledger', 'c+').close(); client.make_directory('accounts')")
+    program.run_source("client.open_and_lock('journal', 0, 1, 'x+')[0].close()")
+    program.run_source("client.open('shared', 'c+', permissions=0o666).close()")
     names = ("ledger", "accounts", "journal", "shared")
-    modes = [program.run(f"client.get_attributes({name!r}).mode") & 0o777 for name in names]
+    modes = [program.run_source(f"client.get_attributes({name!r}).mode") & 0o777 for name in names]
     template = "file: {:o}; directory: {:o}; locked file: {:o}; explicit permissions: {:o}"
     expected = template.format(0o666 & ~UMASK, 0o777 & ~UMASK, 0o666 & ~UMASK, 0o666)
     actual = template.format(*modes)

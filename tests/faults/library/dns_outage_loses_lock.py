@@ -33,14 +33,14 @@ def check_reclaim():
     replace_system_file("resolv.conf", "nameserver 127.0.0.1\n")
     server = Server()
     holder = ClientProcess(f"ledgers.test:{SERVER_PORT}")
-    holder.run("ledger = client.open('ledger', 'c+'); lock = ledger.lock(0, 4096)")
+    holder.run_source("ledger = client.open('ledger', 'c+'); lock = ledger.lock(0, 4096)")
     with socket.socket(type=socket.SOCK_DGRAM) as name_server:
         if "--silent" in sys.argv:
             name_server.bind(("127.0.0.1", 53))
         if not IS_CONTROL:
             hosts_path.write_text("")
         server.restart()
-        status, _ = holder.try_run("ledger.write(0, b'record')", LEASE_SECONDS + 5)
+        status, _ = holder.try_source("ledger.write(0, b'record')", LEASE_SECONDS + 5)
     return status == "ok", "a write under the reclaimed lock: ok", status
 
 

@@ -42,16 +42,16 @@ def check_second_address():
     define_host_name()
     server = Server("--listen", f"[::1]:{SERVER_PORT}")
     holder = ClientProcess(NAMED_ADDRESS)
-    holder.run("ledger = client.open('ledger', 'c+'); lock = ledger.lock(0, 4096)")
+    holder.run_source("ledger = client.open('ledger', 'c+'); lock = ledger.lock(0, 4096)")
     block_ipv6()
     server.restart()
     new_client, competitor = ClientProcess(), ClientProcess()
-    new_client.send(f"rangefs.Client({NAMED_ADDRESS!r}).close()")
-    lock_status, _ = competitor.try_run(
+    new_client.send_source(f"rangefs.Client({NAMED_ADDRESS!r}).close()")
+    lock_status, _ = competitor.try_source(
         f"result = client.open_and_lock('ledger', 0, 4096, timeout={LEASE_SECONDS + 5})"
     )
     expected = "connect by name: ok; conflicting lock: WaitTimeoutError"
-    actual = f"connect by name: {new_client.receive()[0]}; conflicting lock: {lock_status}"
+    actual = f"connect by name: {new_client.receive_result()[0]}; conflicting lock: {lock_status}"
     return actual == expected, expected, actual
 
 

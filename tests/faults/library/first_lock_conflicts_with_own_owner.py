@@ -10,7 +10,7 @@ from harness import ClientProcess, ScenarioProcess, Server, run_scenario
 def check_owner_does_not_block_itself():
     Server()
     other_user = ClientProcess()
-    other_user.run("ledger = client.open('ledger', 'c+')")
+    other_user.run_source("ledger = client.open('ledger', 'c+')")
     actual = ScenarioProcess("upgrade_with_first_lock").read_line()
     return actual == "ok", "ok", actual
 

@@ -16,15 +16,19 @@ MAX_WAIT_SECONDS = 60
 def check_free_record_is_granted():
     server = Server()
     other_user, program = ClientProcess(), ClientProcess()
-    other_user.run("ledger = client.open('ledger', 'c+')")
-    program.run("ledger = client.open('ledger'); first_lock = ledger.lock(0, 4096)")
+    other_user.run_source("ledger = client.open('ledger', 'c+')")
+    program.run_source("ledger = client.open('ledger'); first_lock = ledger.lock(0, 4096)")
     for _ in range(1 if IS_CONTROL else 2):
-        program.run("threading.Thread(target=lambda: ledger.lock(shared=True).release()).start()")
+        program.run_source(
+            "threading.Thread(target=lambda: ledger.lock(shared=True).release()).start()"
+        )
         time.sleep(0.2)
     time.sleep(0.5)
     start_time = time.monotonic()
-    status, _ = program.try_run("with first_lock, ledger.lock(4096, 4096): pass", MAX_WAIT_SECONDS)
-    if status == "pending":
+    status, _ = program.try_source(
+        "with first_lock, ledger.lock(4096, 4096): pass", MAX_WAIT_SECONDS
+    )
+    if status == "timeout":
         print(server.run_admin_command("locks", "/ledger"))
     return (
         status == "ok",

@@ -14,17 +14,21 @@ def check_truncation_is_fenced():
     Server()
     proxy = Proxy()
     next_holder = ClientProcess()
-    next_holder.run("for path in ('ledger.lock', 'ledger.dat'): client.open(path, 'c+').close()")
+    next_holder.run_source(
+        "for path in ('ledger.lock', 'ledger.dat'): client.open(path, 'c+').close()"
+    )
     first_holder = ScenarioProcess("truncate_by_handle", proxy.address)
     assert first_holder.read_line() == "ok"
     proxy.start_partition()
     first_holder.send_line()
 
-    next_holder.run("guard = client.open('ledger.lock'); lock = guard.lock()", LEASE_SECONDS + 10)
-    next_holder.run(f"data = client.open('ledger.dat'); data.write(0, {NEXT_HOLDER_DATA})")
+    next_holder.run_source(
+        "guard = client.open('ledger.lock'); lock = guard.lock()", LEASE_SECONDS + 10
+    )
+    next_holder.run_source(f"data = client.open('ledger.dat'); data.write(0, {NEXT_HOLDER_DATA})")
     proxy.end_partition()
     print("result of the first holder's call:", first_holder.read_line())
-    actual = next_holder.run("data.read(0, 100)")
+    actual = next_holder.run_source("data.read(0, 100)")
     return actual == NEXT_HOLDER_DATA, NEXT_HOLDER_DATA, actual
 
 

@@ -2,45 +2,29 @@
 
 import contextlib
 import functools
-import multiprocessing
 import os
 import queue
 import select
-import shutil
-import signal
 import socket
 import subprocess
 import sys
 import tempfile
 import threading
 import time
-import traceback
 
-BUILD_DIRECTORY = os.environ["RANGEFS_BUILD_DIRECTORY"]
-sys.path.insert(0, os.path.join(BUILD_DIRECTORY, "python"))
-IS_CONTROL = "--control" in sys.argv
+import common
+from common import BUILD_DIRECTORY, IS_CONTROL, HarnessError  # noqa: F401
+
 LEASE_SECONDS = 90 if "--default-lease" in sys.argv else 10
 SERVER_PORT = 20490
 ADDRESS = f"127.0.0.1:{SERVER_PORT}"
-cleanup_stack = contextlib.ExitStack()
+workspace = common.Workspace()
+cleanup_stack = workspace.stack
+start_process = workspace.spawn_process
 
 
 def make_temporary_directory():
-    path = tempfile.mkdtemp(prefix="rangefs-library-")
-    cleanup_stack.callback(shutil.rmtree, path, ignore_errors=True)
-    return path
-
-
-def kill_process(process):
-    if process.poll() is None:
-        process.kill()
-    process.wait()
-
-
-def start_process(arguments, **options):
-    process = subprocess.Popen(arguments, **options)
-    cleanup_stack.callback(kill_process, process)
-    return process
+    return tempfile.mkdtemp(dir=workspace.directory)
 
 
 @functools.cache
@@ -68,7 +52,7 @@ class Server:
 
     def start(self):
         self.process = start_process(
-            [f"{BUILD_DIRECTORY}/rangefs", "serve", "--data-dir", self.data_directory]
+            [common.PROGRAM, "serve", "--data-dir", self.data_directory]
             + ["--listen", ADDRESS, "--log-size-mib", "64", "--log-level", "error"]
             + ["--lease-seconds", str(LEASE_SECONDS), *self.extra_arguments],
             stdout=subprocess.PIPE,
@@ -79,16 +63,16 @@ class Server:
             raise RuntimeError(f"the server did not start: line={line!r}")
 
     def kill(self):
-        kill_process(self.process)
+        self.process.kill()
+        self.process.wait()
 
     def restart(self):
         self.kill()
         self.start()
 
     def run_admin_command(self, *arguments):
-        command = [f"{BUILD_DIRECTORY}/rangefs", "admin", "--data-dir", self.data_directory]
-        return subprocess.run(
-            command + list(arguments), capture_output=True, text=True, timeout=30
+        return common.run_rangefs(
+            "admin", "--data-dir", self.data_directory, *arguments, timeout=30
         ).stdout
 
 
@@ -147,60 +131,19 @@ class Proxy:
                 connection.shutdown(socket.SHUT_RDWR)
 
 
-def serve_commands(connection):
-    import rangefs
+class ClientProcess(common.Agent):
+    """An agent with one `rangefs.Client`, named `client`."""
 
-    variables = {"rangefs": rangefs, "time": time, "threading": threading, "os": os}
-    while True:
-        source = connection.recv()
-        try:
-            try:
-                code = compile(source, "<command>", "eval")
-            except SyntaxError:
-                code = compile(source, "<command>", "exec")
-            connection.send(("ok", eval(code, variables)))
-        except Exception as error:
-            connection.send((type(error).__name__, str(error)))
-
-
-class ClientProcess:
-    """A process with one `rangefs.Client`, named `client`, that executes Python source."""
+    default_timeout = 20
 
     def __init__(self, address=ADDRESS):
-        context = multiprocessing.get_context("spawn")
-        self.connection, child_connection = context.Pipe()
-        self.process = context.Process(target=serve_commands, args=(child_connection,))
-        self.process.start()
-        cleanup_stack.callback(self.kill)
-        self.run(f"client = rangefs.Client({address!r})")
+        super().__init__(workspace)
+        self.run_source(f"client = rangefs.Client({address!r})")
 
-    def send(self, source):
-        self.connection.send(source)
-
-    def receive(self, timeout=20):
-        """Returns ("ok", value), (exception type, message) or ("pending", None)."""
-        return self.connection.recv() if self.connection.poll(timeout) else ("pending", None)
-
-    def try_run(self, source, timeout=20):
-        self.send(source)
-        return self.receive(timeout)
-
-    def run(self, source, timeout=20):
-        status, value = self.try_run(source, timeout)
-        if status != "ok":
-            raise RuntimeError(f"source={source!r} failed: status={status} message={value}")
-        return value
-
-    def stop(self):
-        os.kill(self.process.pid, signal.SIGSTOP)
-        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED)
-
-    def resume(self):
-        os.kill(self.process.pid, signal.SIGCONT)
-
-    def kill(self):
-        self.process.kill()
-        self.process.join()
+    def read_reply(self, timeout):
+        if (reply := super().read_reply(timeout)).status == "exited":
+            raise EOFError(f"the client exited with {reply.text}")
+        return reply
 
 
 class ScenarioProcess:
@@ -227,19 +170,6 @@ class ScenarioProcess:
         return line.strip()
 
 
-def raise_timeout(*_):
-    raise RuntimeError("the script exceeded its timeout")
-
-
 def run_scenario(scenario, timeout=115):
-    """Runs `scenario`, which returns (is_correct, expected, actual), and exits with 0, 1 or 2."""
-    signal.signal(signal.SIGALRM, raise_timeout)
-    signal.alarm(timeout)
-    try:
-        with cleanup_stack:
-            is_correct, expected, actual = scenario()
-    except Exception:
-        traceback.print_exc()
-        sys.exit(2)
-    print(f"expected: {expected}\nactual:   {actual}")
-    sys.exit(0 if is_correct else 1)
+    """`scenario()` returns (is_correct, expected, actual)."""
+    common.report_scenario(scenario, workspace, timeout)

@@ -25,17 +25,17 @@ def acquire_lock():
 def check_signal_interrupts_lock():
     server = Server()
     other_user, locker = ClientProcess(), ClientProcess()
-    other_user.run("ledger = client.open('ledger', 'c+')")
-    locker.run(INTERRUPTIBLE_LOCK)
-    locker.run("ledger = client.open('ledger')")
-    locker.run(f"for _ in range({2 if IS_CONTROL else 4}): ledger.lock(0, 4096).release()")
+    other_user.run_source("ledger = client.open('ledger', 'c+')")
+    locker.run_source(INTERRUPTIBLE_LOCK)
+    locker.run_source("ledger = client.open('ledger')")
+    locker.run_source(f"for _ in range({2 if IS_CONTROL else 4}): ledger.lock(0, 4096).release()")
     server.kill()
-    locker.send("acquire_lock()")
+    locker.send_source("acquire_lock()")
     time.sleep(0.5)
     for signal_count in range(1, 4):
         os.kill(locker.process.pid, signal.SIGINT)
-        result = locker.receive(5)
-        if result[0] != "pending":
+        result = locker.receive_result(5)
+        if result[0] != "timeout":
             break
     return (
         (signal_count, result) == (1, ("ok", "KeyboardInterrupt")),

@@ -23,13 +23,13 @@ def make_call():
 def check_signal_interrupts_write():
     server = Server()
     writer = ClientProcess()
-    writer.run(INTERRUPTIBLE_CALL)
-    writer.run("ledger = client.open('ledger', 'c+')")
+    writer.run_source(INTERRUPTIBLE_CALL)
+    writer.run_source("ledger = client.open('ledger', 'c+')")
     server.kill()
-    writer.send("make_call()")
-    assert writer.receive(3)[0] == "pending", "the call did not wait"
+    writer.send_source("make_call()")
+    assert writer.receive_result(3)[0] == "timeout", "the call did not wait"
     os.kill(writer.process.pid, signal.SIGINT)
-    expected, actual = ("ok", "KeyboardInterrupt"), writer.receive(5)
+    expected, actual = ("ok", "KeyboardInterrupt"), writer.receive_result(5)
     return actual == expected, expected, actual
 
 

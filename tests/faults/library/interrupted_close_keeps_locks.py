@@ -23,15 +23,17 @@ ledger.close()
 def check_second_close_releases_locks():
     Server()
     other_user, program = ClientProcess(), ClientProcess(Proxy(delay_seconds=0.1).address)
-    other_user.run("ledger = client.open('ledger', 'c+')")
-    program.run("import signal; signal.signal(signal.SIGINT, signal.default_int_handler)")
-    program.run("ledger = client.open('ledger'); locks = [ledger.lock(i, 1) for i in range(3)]")
-    program.send(CLOSE_TWICE)
+    other_user.run_source("ledger = client.open('ledger', 'c+')")
+    program.run_source("import signal; signal.signal(signal.SIGINT, signal.default_int_handler)")
+    program.run_source(
+        "ledger = client.open('ledger'); locks = [ledger.lock(i, 1) for i in range(3)]"
+    )
+    program.send_source(CLOSE_TWICE)
     time.sleep(0.1)
     if not IS_CONTROL:
         os.kill(program.process.pid, signal.SIGINT)
-    assert program.receive()[0] == "ok"
-    status, _ = other_user.try_run("lock = ledger.lock(timeout=15)")
+    assert program.receive_result()[0] == "ok"
+    status, _ = other_user.try_source("lock = ledger.lock(timeout=15)")
     return status == "ok", "another process locks the closed file: ok", status
 
 

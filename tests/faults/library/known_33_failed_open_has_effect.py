@@ -13,8 +13,10 @@ def check_failed_calls_have_no_effect():
     Server()
     proxy = Proxy(delay_seconds=0.1)
     caller, observer = ClientProcess(proxy.address), ClientProcess()
-    observer.run("ledger = client.open('ledger', 'c+', delegation=False); ledger.write(0, b'data')")
-    caller.run("ledger = client.open('ledger', delegation=False)")
+    observer.run_source(
+        "ledger = client.open('ledger', 'c+', delegation=False); ledger.write(0, b'data')"
+    )
+    caller.run_source("ledger = client.open('ledger', delegation=False)")
     # The call, the seconds until the replies stop, and a test for its effect.
     cases = {
         "created": ("client.open('new', 'x+', timeout=1)", 0, "'new' in client.list_directory()"),
@@ -23,15 +25,17 @@ def check_failed_calls_have_no_effect():
     }
     effects = []
     for effect, (call, delay_seconds, test) in cases.items():
-        caller.send(f"result = {call}")
+        caller.send_source(f"result = {call}")
         time.sleep(delay_seconds)
         proxy.forwards_replies.clear()
         if IS_CONTROL:
             proxy.forwards_requests.clear()
-        if caller.receive(4)[0] not in ("ok", "UnknownOutcomeError") and observer.run(test):
+        if caller.receive_result(4)[0] not in ("ok", "UnknownOutcomeError") and observer.run_source(
+            test
+        ):
             effects.append(effect)
         proxy.end_partition()
-        caller.receive(2)
+        caller.receive_result(2)
     return not effects, "effects of calls with a plain timeout: []", f"effects: {effects}"
 
 

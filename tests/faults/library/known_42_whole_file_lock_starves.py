@@ -16,15 +16,15 @@ def check_whole_file_lock_is_granted():
     Server()
     writer, *readers = (ClientProcess() for _ in range(4))
     for process in (writer, *readers):
-        process.run("ledger = client.open('ledger', 'c+')")
+        process.run_source("ledger = client.open('ledger', 'c+')")
     for index, reader in enumerate(readers):
-        reader.send(
+        reader.send_source(
             "while True:\n"
             f"    with ledger.lock({index} * 4096, 4096, shared=True): time.sleep({HOLD_SECONDS})"
         )
         time.sleep(HOLD_SECONDS / len(readers))
     start_time = time.monotonic()
-    status, _ = writer.try_run("lock = ledger.lock()", MAX_WAIT_SECONDS)
+    status, _ = writer.try_source("lock = ledger.lock()", MAX_WAIT_SECONDS)
     return (
         status == "ok",
         f"granted within about {3 * HOLD_SECONDS} s",

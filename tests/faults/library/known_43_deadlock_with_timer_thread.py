@@ -13,13 +13,13 @@ def check_deadlock_is_reported():
     Server()
     processes = [ClientProcess(), ClientProcess()]
     if not IS_CONTROL:
-        processes[0].run("threading.Timer(3600, print).start()")
+        processes[0].run_source("threading.Timer(3600, print).start()")
     for index, process in enumerate(processes):
-        process.run(f"ledger = client.open('ledger', 'c+'); lock = ledger.lock({index}, 1)")
+        process.run_source(f"ledger = client.open('ledger', 'c+'); lock = ledger.lock({index}, 1)")
     for index, process in enumerate(processes):
-        process.send(f"with lock, ledger.lock({1 - index}, 1): pass")
+        process.send_source(f"with lock, ledger.lock({1 - index}, 1): pass")
         time.sleep(0.3)
-    statuses = [process.receive(15)[0] for process in processes]
+    statuses = [process.receive_result(15)[0] for process in processes]
     return sorted(statuses) == ["DeadlockError", "ok"], ["ok", "DeadlockError"], statuses
 
 

@@ -18,7 +18,7 @@ def check_last_close_releases_lock():
         program.send_line()
         assert program.read_line() == "ok"
         source = f"client.open('ledger{index}').lock(0, 4096, timeout=4).release()"
-        statuses.append(other_user.try_run(source)[0])
+        statuses.append(other_user.try_source(source)[0])
         program.send_line()
     expected = ["ok"] * FILE_COUNT
     return statuses == expected, expected, statuses

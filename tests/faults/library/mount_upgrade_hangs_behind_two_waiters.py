@@ -32,19 +32,21 @@ def start_mount(server):
 def check_upgrade_is_granted():
     server = Server()
     other_user = ClientProcess()
-    other_user.run("ledger = client.open('ledger', 'c+')")
+    other_user.run_source("ledger = client.open('ledger', 'c+')")
     mount_point = start_mount(server)
     holder, *waiters = (ClientProcess() for _ in range(2 if IS_CONTROL else 3))
     for process in (holder, *waiters):
-        process.run(f"from fcntl import *; descriptor = os.open('{mount_point}/ledger', os.O_RDWR)")
-    holder.run("lockf(descriptor, LOCK_SH, 4096)")
+        process.run_source(
+            f"from fcntl import *; descriptor = os.open('{mount_point}/ledger', os.O_RDWR)"
+        )
+    holder.run_source("lockf(descriptor, LOCK_SH, 4096)")
     update = "lockf(descriptor, LOCK_EX, 4096); lockf(descriptor, LOCK_UN, 4096)"
     for waiter in waiters:
-        waiter.send(update)
+        waiter.send_source(update)
         time.sleep(0.2)
     time.sleep(0.5)
     start_time = time.monotonic()
-    status, _ = holder.try_run(update, MAX_WAIT_SECONDS)
+    status, _ = holder.try_source(update, MAX_WAIT_SECONDS)
     return (
         status == "ok",
         "the upgrade is granted within a few seconds",

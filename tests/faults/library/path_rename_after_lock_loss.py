@@ -18,31 +18,37 @@ def check_name_change_is_fenced():
     Server()
     proxy = Proxy()
     first_holder, next_holder = ClientProcess(proxy.address), ClientProcess()
-    next_holder.run("with client.open('ledger.dat', 'c+') as data: data.write(0, b'initial')")
-    first_holder.run("guard = client.open('ledger.lock', 'c+'); lock = guard.lock()")
-    first_holder.run("with client.open('ledger.tmp', 'c+') as data: data.write(0, b'first holder')")
+    next_holder.run_source(
+        "with client.open('ledger.dat', 'c+') as data: data.write(0, b'initial')"
+    )
+    first_holder.run_source("guard = client.open('ledger.lock', 'c+'); lock = guard.lock()")
+    first_holder.run_source(
+        "with client.open('ledger.tmp', 'c+') as data: data.write(0, b'first holder')"
+    )
     proxy.start_partition()
-    print(f"lease_remaining at the call: {first_holder.run('guard.lease_remaining'):.1f} s")
+    print(f"lease_remaining at the call: {first_holder.run_source('guard.lease_remaining'):.1f} s")
     if "--remove" in sys.argv:
-        first_holder.send("client.remove('ledger.dat')")
+        first_holder.send_source("client.remove('ledger.dat')")
     else:
-        first_holder.send("client.rename('ledger.tmp', 'ledger.dat')")
+        first_holder.send_source("client.rename('ledger.tmp', 'ledger.dat')")
     if IS_CONTROL:
         time.sleep(2)
         proxy.end_partition()
-        result = first_holder.receive()
-        first_holder.run("lock.release()")
+        result = first_holder.receive_result()
+        first_holder.run_source("lock.release()")
 
-    next_holder.run("guard = client.open('ledger.lock'); lock = guard.lock()", LEASE_SECONDS + 10)
-    next_holder.run(
+    next_holder.run_source(
+        "guard = client.open('ledger.lock'); lock = guard.lock()", LEASE_SECONDS + 10
+    )
+    next_holder.run_source(
         f"with client.open('ledger.dat', 'c+') as data: data.write(0, {NEXT_HOLDER_DATA})"
     )
     if not IS_CONTROL:
         proxy.end_partition()
-        result = first_holder.receive()
+        result = first_holder.receive_result()
     print("result of the first holder's call:", result)
     expected = ("ok", NEXT_HOLDER_DATA)
-    actual = next_holder.try_run("client.open('ledger.dat').read(0, 100)")
+    actual = next_holder.try_source("client.open('ledger.dat').read(0, 100)")
     return actual == expected, expected, actual
 
 

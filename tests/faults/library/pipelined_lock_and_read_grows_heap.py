@@ -11,7 +11,7 @@ MAX_GROWTH_BYTES = 8 << 20
 
 def check_heap_growth():
     Server()
-    ClientProcess().run("client.open('ledger', 'c+').close()")
+    ClientProcess().run_source("client.open('ledger', 'c+').close()")
     growth = int(ScenarioProcess("pipeline_lock_and_read").read_line(timeout=200))
     return growth < MAX_GROWTH_BYTES, f"under {MAX_GROWTH_BYTES} bytes", f"{growth} bytes"
 

@@ -17,19 +17,21 @@ def check_close_reports_lost_write():
     expected = "File.close() raises, or the file contains b'new'"
     for index in range(ATTEMPT_COUNT):
         writer = ClientProcess()
-        writer.run(f"ledger = client.open('ledger{index}', 'c+'); ledger.write(0, b'old')")
-        writer.run(f"ledger.write(0, b'new', stable=False); os.kill({server.process.pid}, 9)")
+        writer.run_source(f"ledger = client.open('ledger{index}', 'c+'); ledger.write(0, b'old')")
+        writer.run_source(
+            f"ledger.write(0, b'new', stable=False); os.kill({server.process.pid}, 9)"
+        )
         server.kill()
         if not IS_CONTROL:
-            writer.run("threading.Timer(0.5, client.close).start()")
-        writer.send("ledger.close()")
+            writer.run_source("threading.Timer(0.5, client.close).start()")
+        writer.send_source("ledger.close()")
         time.sleep(4)
         server.start()
-        result = writer.receive()
+        result = writer.receive_result()
         reader = ClientProcess()
-        contents = reader.run(f"client.open('ledger{index}').read(0, 3)", LEASE_SECONDS + 10)
+        contents = reader.run_source(f"client.open('ledger{index}').read(0, 3)", LEASE_SECONDS + 10)
         for process in (reader, writer):
-            process.try_run("client.close()")
+            process.try_source("client.close()")
         actual = f"File.close() gave {result}, and the file contains {contents}"
         if result[0] == "ok" and contents != b"new":
             return False, expected, actual

@@ -40,11 +40,11 @@ def check_finalizer_writes_no_other_file():
     program, reader = ClientProcess(), ClientProcess()
     expected = {b"audit record"}
     try:
-        program.run(PROGRAM, 60)
+        program.run_source(PROGRAM, 60)
     except EOFError:
-        program.process.join()
-        return False, expected, f"the program crashed with exitcode={program.process.exitcode}"
-    actual = reader.run("{client.open(f'audit{index}').read(0, 100) for index in range(3)}")
+        program.process.wait()
+        return False, expected, f"the program crashed with exitcode={program.process.poll()}"
+    actual = reader.run_source("{client.open(f'audit{index}').read(0, 100) for index in range(3)}")
     return actual == expected, f"the audit files contain {expected}", f"they contain {actual}"
 
 

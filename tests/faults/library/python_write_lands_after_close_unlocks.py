@@ -48,13 +48,15 @@ def check_no_increment_is_lost():
     server = Server()
     closer, other_user = ClientProcess(), ClientProcess()
     for process in (closer, other_user):
-        process.run(WORKERS)
-    other_user.run("ledger = client.open('ledger', 'c+'); ledger.set_size(RECORD_COUNT * 4096)")
-    other_user.run("threads = start_workers(ledger)")
+        process.run_source(WORKERS)
+    other_user.run_source(
+        "ledger = client.open('ledger', 'c+'); ledger.set_size(RECORD_COUNT * 4096)"
+    )
+    other_user.run_source("threads = start_workers(ledger)")
     for _ in range(ROUND_COUNT):
-        closer.run(f"run_round({server.address!r}, {IS_CONTROL})")
-    other_user.run("is_stopping = True\nfor thread in threads: thread.join()")
-    acknowledged = closer.run("acknowledged") + other_user.run("acknowledged")
+        closer.run_source(f"run_round({server.address!r}, {IS_CONTROL})")
+    other_user.run_source("is_stopping = True\nfor thread in threads: thread.join()")
+    acknowledged = closer.run_source("acknowledged") + other_user.run_source("acknowledged")
     lost_count = len(acknowledged) - len(set(acknowledged))
     return (
         lost_count == 0,

@@ -13,17 +13,19 @@ from harness import IS_CONTROL, LEASE_SECONDS, ClientProcess, Server, run_scenar
 def check_readable_file_is_reopened():
     Server()
     program, other_user = ClientProcess(), ClientProcess()
-    program.run("output = client.open('report', 'x+', permissions=0o444); output.write(0, b'data')")
+    program.run_source(
+        "output = client.open('report', 'x+', permissions=0o444); output.write(0, b'data')"
+    )
     if IS_CONTROL:
-        program.run("output.close()")
-    program.run("report = client.open('report', 'r'); output.close()")
-    program.run("ledger = client.open('ledger', 'c+')")
-    program.stop()
-    other_user.run("client.open('ledger').lock().release()", LEASE_SECONDS + 10)
-    program.resume()
+        program.run_source("output.close()")
+    program.run_source("report = client.open('report', 'r'); output.close()")
+    program.run_source("ledger = client.open('ledger', 'c+')")
+    program.pause_process()
+    other_user.run_source("client.open('ledger').lock().release()", LEASE_SECONDS + 10)
+    program.resume_process()
     time.sleep(1)
     expected = ("ok", b"data")
-    actual = program.try_run("report.read(0, 4)")
+    actual = program.try_source("report.read(0, 4)")
     return actual == expected, expected, actual
 
 

@@ -15,16 +15,16 @@ def check_release_reports_revocation():
     Server()
     proxy = Proxy()
     holder, next_holder = ClientProcess(proxy.address), ClientProcess()
-    holder.run(f"ledger = client.open('ledger', 'c+', delegation={not IS_CONTROL})")
-    holder.run("lock = ledger.lock(0, 4096)")
+    holder.run_source(f"ledger = client.open('ledger', 'c+', delegation={not IS_CONTROL})")
+    holder.run_source("lock = ledger.lock(0, 4096)")
     proxy.start_partition()
-    next_holder.run("lock = client.open('ledger').lock(0, 4096)", LEASE_SECONDS + 10)
-    holder.send("with ledger, lock: pass")
+    next_holder.run_source("lock = client.open('ledger').lock(0, 4096)", LEASE_SECONDS + 10)
+    holder.send_source("with ledger, lock: pass")
     time.sleep(1)
     proxy.end_partition()
-    status, _ = holder.receive()
+    status, _ = holder.receive_result()
     time.sleep(1)
-    is_lost, count = holder.run("ledger.is_lost, client.get_statistics().lost_lock_count")
+    is_lost, count = holder.run_source("ledger.is_lost, client.get_statistics().lost_lock_count")
     return (
         status == "LockLostError",
         "LockLostError from the release, or at least from the close",

@@ -14,29 +14,33 @@ ATTEMPT_COUNT = 5  # The server can have logged the last write before it is kill
 
 def write_and_crash(server, proxy, path):
     writer = ClientProcess(proxy.address)
-    writer.run("import concurrent.futures; pool = concurrent.futures.ThreadPoolExecutor(3)")
-    writer.run(f"ledger = client.open({path!r}, 'c+'); lock = ledger.lock()")
+    writer.run_source("import concurrent.futures; pool = concurrent.futures.ThreadPoolExecutor(3)")
+    writer.run_source(f"ledger = client.open({path!r}, 'c+'); lock = ledger.lock()")
     proxy.withholds_replies = True
-    writer.run("query = pool.submit(client.get_attributes, '/')")  # Occupies slot 0.
+    writer.run_source("query = pool.submit(client.get_attributes, '/')")  # Occupies slot 0.
     query_reply = proxy.take_reply()
-    writer.run("first = pool.submit(ledger.write, 0, b'draft', stable=False)")
+    writer.run_source("first = pool.submit(ledger.write, 0, b'draft', stable=False)")
     first_reply = proxy.take_reply()
     proxy.deliver_reply(query_reply)
-    writer.run("attributes = query.result(); second = pool.submit(ledger.write, 0, b'final')")
+    writer.run_source(
+        "attributes = query.result(); second = pool.submit(ledger.write, 0, b'final')"
+    )
     second_reply = proxy.take_reply()
     if IS_CONTROL:
         proxy.withholds_replies = False
         proxy.deliver_reply(first_reply + second_reply)
     else:
         proxy.drop_connection()
-    writer.run("first.result(); second.result()")
-    contents_before = writer.run("ledger.read(0, 5)")
-    writer.run(f"ledger.write(8192, b'other', stable=False); os.kill({server.process.pid}, 9)")
+    writer.run_source("first.result(); second.result()")
+    contents_before = writer.run_source("ledger.read(0, 5)")
+    writer.run_source(
+        f"ledger.write(8192, b'other', stable=False); os.kill({server.process.pid}, 9)"
+    )
     server.restart()
-    writer.run("ledger.commit(); lock.release(); ledger.close(); client.close()")
+    writer.run_source("ledger.commit(); lock.release(); ledger.close(); client.close()")
     reader = ClientProcess()
-    contents_after = reader.run(f"client.open({path!r}).read(0, 5)")
-    reader.run("client.close()")
+    contents_after = reader.run_source(f"client.open({path!r}).read(0, 5)")
+    reader.run_source("client.close()")
     return contents_before, contents_after
 
 

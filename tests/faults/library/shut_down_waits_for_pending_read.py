@@ -16,21 +16,23 @@ MAX_CLOSE_SECONDS = 5
 def check_close_ends_pending_call():
     server = Server()
     holder, waiter = ClientProcess(), ClientProcess()
-    holder.run("ledger = client.open('ledger', 'c+'); ledger.write(0, b'record')")
-    waiter.run("ledger = client.open('ledger')")
-    holder.stop()
+    holder.run_source("ledger = client.open('ledger', 'c+'); ledger.write(0, b'record')")
+    waiter.run_source("ledger = client.open('ledger')")
+    holder.pause_process()
     method = "test_lock"
     if "--read" in sys.argv:
         method = "read"
         server.restart()
     if IS_CONTROL:
         method = "lock"
-    waiter.run("import concurrent.futures; executor = concurrent.futures.ThreadPoolExecutor()")
-    waiter.run(f"future = executor.submit(ledger.{method}, 0, 6); time.sleep(0.5)")
+    waiter.run_source(
+        "import concurrent.futures; executor = concurrent.futures.ThreadPoolExecutor()"
+    )
+    waiter.run_source(f"future = executor.submit(ledger.{method}, 0, 6); time.sleep(0.5)")
     start_time = time.monotonic()
-    waiter.run("client.close()", LEASE_SECONDS + 10)
+    waiter.run_source("client.close()", LEASE_SECONDS + 10)
     duration = time.monotonic() - start_time
-    error = waiter.run("repr(future.exception())")
+    error = waiter.run_source("repr(future.exception())")
     return (
         duration < MAX_CLOSE_SECONDS,
         (

@@ -22,7 +22,9 @@ def check_connect_timeout():
     with socket.socket(type=socket.SOCK_DGRAM) as name_server:
         if not IS_CONTROL:
             name_server.bind(("127.0.0.1", 53))
-        status, _ = process.try_run("rangefs.Client('ledgers.test', connect_timeout=1)", timeout=8)
+        status, _ = process.try_source(
+            "rangefs.Client('ledgers.test', connect_timeout=1)", timeout=8
+        )
     expected = "ConnectionFailedError"
     return status == expected, f"{expected} after connect_timeout=1 s", f"{status} within 8 s"
 

@@ -18,24 +18,28 @@ def check_truncation_is_fenced():
     Server()
     proxy = Proxy()
     first_holder, next_holder = ClientProcess(proxy.address), ClientProcess()
-    next_holder.run("with client.open('ledger.dat', 'c+') as data: data.write(0, b'initial')")
-    first_holder.run("guard = client.open('ledger.lock', 'c+'); lock = guard.lock()")
+    next_holder.run_source(
+        "with client.open('ledger.dat', 'c+') as data: data.write(0, b'initial')"
+    )
+    first_holder.run_source("guard = client.open('ledger.lock', 'c+'); lock = guard.lock()")
     if IS_CONTROL:
-        first_holder.run("data = client.open('ledger.dat')")
+        first_holder.run_source("data = client.open('ledger.dat')")
     proxy.start_partition()
-    print(f"lease_remaining at the call: {first_holder.run('guard.lease_remaining'):.1f} s")
+    print(f"lease_remaining at the call: {first_holder.run_source('guard.lease_remaining'):.1f} s")
     if IS_CONTROL:
-        first_holder.send("data.set_size(0)")
+        first_holder.send_source("data.set_size(0)")
     elif "--write" in sys.argv:
-        first_holder.send("client.open('ledger.dat').write(0, b'FIRST HOLDER')")
+        first_holder.send_source("client.open('ledger.dat').write(0, b'FIRST HOLDER')")
     else:
-        first_holder.send("data = client.open('ledger.dat', 'w+')")
+        first_holder.send_source("data = client.open('ledger.dat', 'w+')")
 
-    next_holder.run("guard = client.open('ledger.lock'); lock = guard.lock()", LEASE_SECONDS + 10)
-    next_holder.run(f"data = client.open('ledger.dat'); data.write(0, {NEXT_HOLDER_DATA})")
+    next_holder.run_source(
+        "guard = client.open('ledger.lock'); lock = guard.lock()", LEASE_SECONDS + 10
+    )
+    next_holder.run_source(f"data = client.open('ledger.dat'); data.write(0, {NEXT_HOLDER_DATA})")
     proxy.end_partition()
-    print("result of the first holder's call:", first_holder.receive())
-    actual = next_holder.run("data.read(0, 100)")
+    print("result of the first holder's call:", first_holder.receive_result())
+    actual = next_holder.run_source("data.read(0, 100)")
     return actual == NEXT_HOLDER_DATA, NEXT_HOLDER_DATA, actual
 
 

@@ -26,19 +26,21 @@ def check_arrival_order():
     holder, second_waiter = ClientProcess(), ClientProcess()
     first_waiter = holder if "--same-client" in sys.argv and not IS_CONTROL else ClientProcess()
     for process in {holder, first_waiter, second_waiter}:
-        process.run("ledger = client.open('ledger', 'c+'); ledger.lock().release()")
+        process.run_source("ledger = client.open('ledger', 'c+'); ledger.lock().release()")
     time.sleep(5)  # Unused ranges are returned.
-    holder.run(f"lock = {LOCK_CALL}")
+    holder.run_source(f"lock = {LOCK_CALL}")
     time.sleep(1)
     first_call = "client.open_and_lock('ledger', 0, 4096)[1]"
     if IS_CONTROL or first_waiter is holder:
         first_call = LOCK_CALL
     for waiter, call in ((first_waiter, first_call), (second_waiter, LOCK_CALL)):
-        waiter.run(WAITER.format(call=call))
+        waiter.run_source(WAITER.format(call=call))
         time.sleep(0.3)
-    holder.run("lock.release()")
+    holder.run_source("lock.release()")
     waiters = {"first": first_waiter, "second": second_waiter}
-    order = sorted(waiters, key=lambda name: waiters[name].run("thread.join() or grant_time"))
+    order = sorted(
+        waiters, key=lambda name: waiters[name].run_source("thread.join() or grant_time")
+    )
     return order == list(waiters), list(waiters), order
 
 

@@ -15,7 +15,7 @@ MAX_CALL_SECONDS = 5
 
 def measure_call(process, source):
     start_time = time.monotonic()
-    status, _ = process.try_run(f"result = {source}", LEASE_SECONDS + 5)
+    status, _ = process.try_source(f"result = {source}", LEASE_SECONDS + 5)
     duration = time.monotonic() - start_time
     return duration, f"{source}: {status} after {duration:.1f} s"
 
@@ -23,10 +23,10 @@ def measure_call(process, source):
 def check_zero_timeout_bounds_open():
     server = Server()
     holder, opener = ClientProcess(), ClientProcess()
-    holder.run("lock = client.open('ledger', 'c+').lock(0, 4096)")
-    holder.stop()
+    holder.run_source("lock = client.open('ledger', 'c+').lock(0, 4096)")
+    holder.pause_process()
     server.restart()
-    opener.run("client.list_directory()")
+    opener.run_source("client.list_directory()")
     results = [measure_call(opener, f"client.open_and_lock('ledger', 0, 4096, timeout={TIMEOUT})")]
     server.kill()
     results.append(measure_call(opener, f"client.open('other', timeout={TIMEOUT})"))

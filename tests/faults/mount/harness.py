@@ -7,45 +7,27 @@ import fcntl
 import os
 import re
 import select
-import shutil
 import signal
-import socket
 import struct
 import subprocess
 import sys
-import tempfile
 import time
-import traceback
 
-PROGRAM = os.path.join(os.environ["RANGEFS_BUILD_DIRECTORY"], "rangefs")
+import common
+from common import (  # noqa: F401
+    IS_CONTROL,
+    PROGRAM,
+    find_free_port,
+    is_listening,
+    is_mounted,
+    read_file,
+    wait_until,
+    write_file,
+)
+
 SCRIPT_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
-IS_CONTROL = "--control" in sys.argv
 # A `prefix` for a mount that cannot trace its callers: they are outside its PID namespace.
 UNTRACEABLE_PREFIX = ("unshare", "--pid", "--fork", "--kill-child")
-
-
-def wait_until(predicate, timeout, description):
-    deadline = time.monotonic() + timeout
-    while not predicate():
-        if time.monotonic() > deadline:
-            raise TimeoutError(f"{description}: not true after timeout={timeout} s")
-        time.sleep(0.02)
-
-
-def find_free_port():
-    with socket.socket() as listener:
-        listener.bind(("127.0.0.1", 0))
-        return listener.getsockname()[1]
-
-
-def is_listening(port):
-    with socket.socket() as connection:
-        return connection.connect_ex(("127.0.0.1", port)) == 0
-
-
-def is_mounted(path):
-    with open("/proc/self/mounts") as mounts:
-        return any(line.split()[1] == path for line in mounts)
 
 
 def set_lock(descriptor, lock_type, offset=0, length=0, command=fcntl.F_SETLKW):
@@ -59,18 +41,6 @@ def hold_lock(descriptor, offset=0, length=0, lock_type=fcntl.F_WRLCK):
     set_lock(descriptor, fcntl.F_UNLCK, offset, length)
 
 
-def write_file(path, data):
-    with open(path, "wb") as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
-
-
-def read_file(path):
-    with open(path, "rb") as file:
-        return file.read()
-
-
 class Mount:
     def __init__(self, path, process, port):
         self.path, self.process, self.port = path, process, port
@@ -79,27 +49,20 @@ class Mount:
         return os.path.join(self.path, name)
 
 
-class Deployment:
+class Deployment(common.Workspace):
     """One server and its mounts. The server has default settings, apart from `server_options`,
     a small log and --no-root-squash, which lets the root user create the test files.
     `shared_mappings` gives all mounts that option."""
 
+    requires_process_exit = True
+
     def __init__(self, *server_options, disk_mib=None, squashes_root=False, shared_mappings=False):
         self.mount_options = ["-o", "shared_mappings"] if shared_mappings else []
-        self.directory = tempfile.mkdtemp(prefix="rangefs-mount-")
-        os.chmod(self.directory, 0o755)
-        self.data_directory = os.path.join(self.directory, "data")
+        super().__init__()
         self.server_options = [*server_options, *([] if squashes_root else ["--no-root-squash"])]
-        self.disk_directory = os.path.join(self.directory, "disk") if disk_mib else None
-        if disk_mib:
-            os.mkdir(self.disk_directory)
-            subprocess.run(
-                ["mount", "-t", "tmpfs", "-o", f"size={disk_mib}m", "tmpfs", self.disk_directory],
-                check=True,
-            )
-            self.data_directory = os.path.join(self.disk_directory, "data")
+        self.disk_directory = self.create_tmpfs("disk", f"size={disk_mib}m") if disk_mib else None
+        self.data_directory = os.path.join(self.disk_directory or self.directory, "data")
         self.port = find_free_port()
-        self.processes = []
         self.mounts = []
         self.server = None
 
@@ -107,29 +70,13 @@ class Deployment:
         self.start_server()
         return self
 
-    def __exit__(self, *exception):
-        for process in reversed(self.processes):
-            if process.poll() is None:
-                process.kill()
-        for mount in self.mounts:
-            subprocess.run(
-                ["umount", "-c", "-f", "-l", mount.path], stderr=subprocess.DEVNULL, timeout=20
-            )
-        for process in self.processes:
-            process.wait(20)
-        if self.disk_directory:
-            subprocess.run(["umount", "-l", self.disk_directory])
-        if os.environ.get("SHOW_LOGS"):
-            subprocess.run(f"tail -n 15 {self.directory}/*.log", shell=True)
-        shutil.rmtree(self.directory, ignore_errors=True)
+    def __exit__(self, exception_type, *_):
+        if exception_type:
+            self.print_logs()
+        self.mountpoints += {mount.path for mount in self.mounts} - set(self.mountpoints)
+        self.close()
 
-    def start_process(self, arguments, log_name=None, **options):
-        if log_name:
-            log = open(os.path.join(self.directory, log_name + ".log"), "ab")
-            options.update(stdout=log, stderr=log)
-        process = subprocess.Popen(arguments, **options)
-        self.processes.append(process)
-        return process
+    start_process = common.Workspace.spawn_process
 
     def start_server(self):
         self.server = self.start_process(
@@ -171,24 +118,11 @@ class Deployment:
         return port, process
 
     def start_mount(self, name, port=None, options=None, prefix=()):
-        path = os.path.join(self.directory, name)
-        os.makedirs(path, exist_ok=True)
-        port = port or self.port
-        process = self.start_process(
-            [
-                *prefix,
-                PROGRAM,
-                "mount",
-                f"127.0.0.1:{port}",
-                path,
-                *(["-o", options] if options else []),
-                *self.mount_options,
-            ],
-            name,
-        )
+        path, port = self.get_path(name), port or self.port
+        arguments = [*(["-o", options] if options else []), *self.mount_options]
+        process = self.spawn_mount(f"127.0.0.1:{port}", name, arguments, [*prefix, PROGRAM])
         mount = Mount(path, process, port)
         self.mounts.append(mount)
-        wait_until(lambda: is_mounted(path), 20, f"{name} is mounted")
         os.stat(path)
         return mount
 
@@ -210,11 +144,8 @@ class Deployment:
         )
 
     def run_admin(self, *arguments):
-        return subprocess.run(
-            [PROGRAM, "admin", "--data-dir", self.data_directory, *arguments],
-            capture_output=True,
-            text=True,
-            timeout=60,
+        return common.run_rangefs(
+            "admin", "--data-dir", self.data_directory, *arguments, timeout=60
         )
 
     def find_client_id(self, mount):
@@ -244,24 +175,13 @@ class Deployment:
 
 
 def run_scenario(scenario, timeout=110):
-    """`scenario` returns (expected, actual). Exits with 0 if they are equal, 1 if not, 2 on an
-    exception.
-    """
+    """`scenario()` returns (expected, actual), which must be equal."""
 
-    def raise_timeout(*_):
-        raise TimeoutError(f"the scenario exceeded timeout={timeout} s")
-
-    signal.signal(signal.SIGALRM, raise_timeout)
-    signal.signal(signal.SIGTERM, raise_timeout)
-    signal.alarm(timeout)
-    try:
+    def compare_results():
         expected, actual = scenario()
-    except BaseException:
-        traceback.print_exc()
-        sys.stdout.flush()
-        os._exit(2)
-    print(f"expected: {expected}\nactual:   {actual}", flush=True)
-    os._exit(0 if expected == actual else 1)
+        return expected == actual, expected, actual
+
+    common.report_scenario(compare_results, timeout=timeout)
 
 
 def has_exited(process, timeout):

@@ -12,7 +12,7 @@ import threading
 
 from harness import IS_CONTROL, Deployment, Worker, has_exited, run_scenario, write_file
 
-QUEUE_COUNT = 3  # Of PageInvalidator::get_queue_id.
+QUEUE_COUNT = 3  # Of the queues that all processes shared in 0.4.0.
 
 
 def execute_during_revocation():

@@ -4,7 +4,8 @@
 A process looks for a file of the covered directory without pause, while the mount is killed and
 started again, first with an unreachable server and then with an invalid option. Afterwards one
 mount is at that path, and its parent's propagation is unchanged. With --shared the parent mount is
-shared, and the process is in another mount namespace. With --control the mount is not killed.
+shared, and the process is in another mount namespace. With --covered the mountpoint is itself a
+mount, which needs another method before Linux 6.5. With --control the mount is not killed.
 """
 
 import os
@@ -16,6 +17,7 @@ from harness import (IS_CONTROL, PROGRAM, Deployment, find_free_port, get_outcom
 
 RESTART_COUNT = 0 if IS_CONTROL else 5
 IS_SHARED = "--shared" in sys.argv
+IS_COVERED = "--covered" in sys.argv
 PROBE_CODE = """
 import os, sys
 print(flush=True)
@@ -50,8 +52,11 @@ def restart_under_probe():
         os.mkdir(parent)
         subprocess.run(["mount", "-t", "tmpfs", f"--make-{propagation}", "x", parent], check=True)
         os.makedirs(f"{parent}/directory/mount")
+        if IS_COVERED:
+            subprocess.run(["mount", "-t", "tmpfs", "x", f"{parent}/directory/mount"], check=True)
         write_file(f"{parent}/directory/mount/local", b"")
         mount = deployment.start_mount("parent/directory/mount")
+        wait_until(lambda: not os.path.exists(mount / "local"), 20, "it covers the directory")
         write_file(mount / "remote", b"first")
         prefix = ["unshare", "--mount", "--propagation", "slave"] if IS_SHARED else []
         probe = deployment.start_process(
@@ -63,7 +68,7 @@ def restart_under_probe():
         if probe.poll() is not None:
             return "the covered directory is never visible", "it was visible"
         write_file(mount / "remote", b"second")
-        return (b"second", [propagation], 1, 1), (
+        return (b"second", [propagation], 1 + IS_COVERED, 1 + IS_COVERED), (
             read_file(f"/proc/{probe.pid}/root{mount / 'remote'}"),
             list_propagation_types(parent),
             len(list_propagation_types(mount.path)),

@@ -2,7 +2,7 @@
 """A locking reader gets a mixture of two versions from a backup taken after a killed restore.
 
 The file is restored with --path; with --whole, the store; with --snapshot, from a snapshot.
-With --export, an export must name the file as a problem.
+With --export, an export must name the file as a problem; with --check, a check.
 --control does not kill the restore.
 """
 import signal
@@ -45,6 +45,12 @@ def check_copy(workspace):
         actual = (result.returncode, "ledger is partly restored" in result.stderr, size)
         expected = (0 if IS_CONTROL else 1, not IS_CONTROL, MIB_COUNT << 20)
         return actual == expected, f"(status, is_named, size) = {expected}", actual
+    if "--check" in sys.argv:
+        server.stop()
+        result = server.run_command("check")
+        actual = (result.returncode, "(/ledger): it is partly restored" in result.stderr)
+        expected = (0 if IS_CONTROL else 1, not IS_CONTROL)
+        return actual == expected, f"(status, is_named) = {expected}", actual
     if "--snapshot" in sys.argv:
         server.run_command("admin", "create-snapshot", "mixed")
         source = ["--snapshot", "mixed"]

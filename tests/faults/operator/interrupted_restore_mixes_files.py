@@ -21,7 +21,7 @@ def is_refused_by_release(server):
         server.start("0.4.0")
         return False
     except HarnessError:
-        if "the store has format version 5" not in server.read_log():
+        if "the store has format version 6" not in server.read_log():
             raise
     server.start("current")
     return True

@@ -12,6 +12,7 @@ import shutil
 import subprocess
 import sys
 
+from common.programs import check_member_export
 from operator_harness import (
     Agent,
     Group,
@@ -77,7 +78,7 @@ def check_increment(workspace):
         standby.start(waits=False)
         group.wait_in_sync()
         standby.stop()
-        standby.run_command("export", workspace.get_path("tree"), check=True)
+        check_member_export(standby.run_command("export", workspace.get_path("tree")))
         actual = read_file(workspace.get_path("tree", "ledger"))[::4096]
         return actual == expected, expected, actual
     print(

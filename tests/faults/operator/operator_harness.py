@@ -1,104 +1,53 @@
 """Starts rangefs processes in a temporary directory, and ends them afterwards."""
+
 import json
 import os
-import select
-import shutil
 import signal
 import subprocess
 import sys
-import tempfile
-import time
-import traceback
 from pathlib import Path
+
+import common
+from common import (  # noqa: F401
+    IS_CONTROL,
+    Agent,
+    HarnessError,
+    get_build_directory,
+    get_program,
+    read_file,
+    run_rangefs,
+    write_file,
+)
 
 sys.path.append(str(Path(__file__).parents[2] / "upgrade"))
 from release_fixtures import extract_fixture, extract_store, read_store_files  # noqa: E402, F401
 
-IS_CONTROL = "--control" in sys.argv
+
+def wait_until(predicate, timeout=30, description=None):
+    return common.wait_until(predicate, timeout, description)
 
 
-class HarnessError(Exception):
-    pass
-
-
-def get_build_directory(version):
-    """Returns the build directory of `version`: a release such as "0.4.0", or "current"."""
-    if version == "current":
-        return os.environ["RANGEFS_BUILD_DIRECTORY"]
-    variable = "RANGEFS_" + version.replace(".", "_")
-    if variable not in os.environ:
-        raise HarnessError(f"the environment variable {variable} is not set")
-    return os.path.join(os.environ[variable], "build")
-
-
-def get_program(version="current"):
-    return os.path.join(get_build_directory(version), "rangefs")
-
-
-def wait_until(predicate, timeout=30, description="condition"):
-    deadline = time.monotonic() + timeout
-    while time.monotonic() < deadline:
-        value = predicate()
-        if value:
-            return value
-        time.sleep(0.05)
-    raise HarnessError(f"timeout={timeout} s elapsed before: {description}")
-
-
-def run_rangefs(*arguments, version="current", check=False, timeout=90, **options):
-    result = subprocess.run(
-        [get_program(version), *map(str, arguments)],
-        capture_output=True,
-        text=True,
-        errors="replace",
-        timeout=timeout,
-        **options,
-    )
-    if check and result.returncode != 0:
-        raise HarnessError(f"rangefs {arguments} exited with {result.returncode}: {result.stderr}")
-    return result
-
-
-class Workspace:
+class Workspace(common.Workspace):
     def __init__(self):
-        self.directory = tempfile.mkdtemp(prefix="rangefs-op-")
-        os.chmod(self.directory, 0o755)
-        self.processes = []
-        self.mountpoints = []
-
-    def get_path(self, *names):
-        return os.path.join(self.directory, *names)
+        super().__init__()
+        self.mount_processes = {}
 
     def start_process(self, command, log_name, **options):
-        with open(self.get_path(log_name), "ab") as log:
-            options.setdefault("stdout", log)
-            options.setdefault("stdin", subprocess.DEVNULL)
-            process = subprocess.Popen(list(map(str, command)), stderr=log, **options)
-        self.processes.append(process)
-        return process
+        options.setdefault("stdin", subprocess.DEVNULL)
+        return self.spawn_process(command, log_name.removesuffix(".log"), **options)
 
     def read_log(self, log_name):
         with open(self.get_path(log_name), errors="replace") as log:
             return log.read()
 
     def mount_tmpfs(self, name, size):
-        path = self.get_path(name)
-        os.makedirs(path)
-        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", path], check=True)
-        self.mountpoints.append(path)
-        return path
+        return self.create_tmpfs(name, f"size={size}")
 
     def start_mount(self, address, name="mnt", version="current", options=()):
         """Returns the mount point. `self.mount_processes[path]` is its process."""
         path = self.get_path(name)
-        os.makedirs(path, exist_ok=True)
-        process = self.start_process(
-            [get_program(version), "mount", address, path, *options], name + ".log"
-        )
-        self.__dict__.setdefault("mount_processes", {})[path] = process
-        self.mountpoints.append(path)
-        wait_until(
-            lambda: f" {path} " in open("/proc/self/mounts").read(), description=f"mount of {path}"
+        self.mount_processes[path] = self.spawn_mount(
+            address, name, options, [get_program(version)], stdin=subprocess.DEVNULL
         )
         return path
 
@@ -110,19 +59,6 @@ class Workspace:
             process.wait(5)
         except subprocess.TimeoutExpired:
             process.kill()
-
-    def close(self):
-        for process in reversed(self.processes):
-            if process.poll() is None:
-                process.kill()
-        for path in reversed(self.mountpoints):
-            subprocess.run(["umount", "-f", "-l", path], capture_output=True)
-        for process in self.processes:
-            try:
-                process.wait(10)
-            except subprocess.TimeoutExpired:
-                print(f"process {process.pid} did not exit", file=sys.stderr)
-        shutil.rmtree(self.directory, ignore_errors=True)
 
 
 class Server:
@@ -233,24 +169,7 @@ class Group:
         self.address = ",".join(member.address for member in self.members)
 
     def start_etcd(self):
-        self.etcd = self.workspace.start_process(
-            [
-                "etcd",
-                "--data-dir",
-                self.workspace.get_path("etcd"),
-                "--listen-client-urls",
-                "http://127.0.0.1:2379",
-                "--advertise-client-urls",
-                "http://127.0.0.1:2379",
-                "--listen-peer-urls",
-                "http://127.0.0.1:2380",
-                "--initial-advertise-peer-urls",
-                "http://127.0.0.1:2380",
-                "--initial-cluster",
-                "default=http://127.0.0.1:2380",
-            ],
-            "etcd.log",
-        )
+        self.etcd = self.workspace.spawn_etcd()
 
     def start(self):
         self.start_etcd()
@@ -279,80 +198,6 @@ class Group:
         return wait_until(
             lambda: self.find_primary(len(self.members)), timeout, "all members are in sync"
         )
-
-
-AGENT_SOURCE = """
-import sys, rangefs
-scope = {"rangefs": rangefs}
-for line in sys.stdin:
-    source = eval(line)
-    try:
-        try:
-            code = compile(source, "<agent>", "eval")
-        except SyntaxError:
-            code = compile(source, "<agent>", "exec")
-        print(repr(("ok", repr(eval(code, scope)))), flush=True)
-    except Exception as error:
-        print(repr((type(error).__name__, repr(str(error)))), flush=True)
-"""
-
-
-class Agent:
-    """A Python process with the client library of `version`, which evaluates source text."""
-
-    def __init__(self, workspace, version="current"):
-        environment = dict(
-            os.environ,
-            PYTHONPATH=os.path.join(get_build_directory(version), "python"),
-            PYTHONDONTWRITEBYTECODE="1",
-        )
-        self.process = workspace.start_process(
-            [sys.executable, "-c", AGENT_SOURCE],
-            "agent.log",
-            env=environment,
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-        )
-
-    def send_source(self, source):
-        self.process.stdin.write(repr(source) + "\n")
-        self.process.stdin.flush()
-
-    def receive_result(self, timeout=30):
-        """Returns ("ok", value), (exception name, message), or ("timeout", None)."""
-        if not select.select([self.process.stdout], [], [], timeout)[0]:
-            return "timeout", None
-        line = self.process.stdout.readline()
-        if not line:
-            return "exited", self.process.wait()
-        status, text = eval(line)
-        try:
-            return status, eval(text)
-        except Exception:
-            return status, text
-
-    def try_source(self, source, timeout=30):
-        self.send_source(source)
-        return self.receive_result(timeout)
-
-    def run_source(self, source, timeout=30):
-        status, value = self.try_source(source, timeout)
-        if status != "ok":
-            raise HarnessError(f"{source!r} failed: {status}: {value}")
-        return value
-
-
-def write_file(path, data):
-    with open(path, "wb") as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
-
-
-def read_file(path):
-    with open(path, "rb") as file:
-        return file.read()
 
 
 def flip_bit(path, pattern):
@@ -402,14 +247,5 @@ def damage_index_nodes(path, child_count=None):
 
 def run_scenario(scenario):
     """`scenario(workspace)` returns (is_correct, expected, actual)."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     workspace = Workspace()
-    try:
-        is_correct, expected, actual = scenario(workspace)
-    except Exception:
-        traceback.print_exc()
-        sys.exit(2)
-    finally:
-        workspace.close()
-    print(f"expected: {expected}\nactual:   {actual}")
-    sys.exit(0 if is_correct else 1)
+    common.report_scenario(lambda: scenario(workspace), workspace)

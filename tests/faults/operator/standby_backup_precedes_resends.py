@@ -33,9 +33,12 @@ def check_backup(workspace):
     (standby,) = set(group.members) - {failed, primary}
     data_directory = (primary if IS_CONTROL else standby).data_directory
     backup = workspace.start_process(
-        [get_program(), "backup", workspace.get_path("full"), "--data-dir", data_directory], "log"
+        [get_program(), "backup", workspace.get_path("full"), "--data-dir", data_directory],
+        "backup.log",
     )
-    wait_until(lambda: backup.poll() is not None or "may resend" in workspace.read_log("log"), 60)
+    wait_until(
+        lambda: backup.poll() is not None or "may resend" in workspace.read_log("backup.log"), 60
+    )
     early_status = backup.poll()
     writer.process.send_signal(signal.SIGCONT)
     status = backup.wait(120)

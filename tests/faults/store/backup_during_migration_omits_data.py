@@ -9,7 +9,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from store_harness import DiskFaults, IS_CONTROL, MIB, Server, run_scenario, wait_until
+from store_harness import DiskFaults, IS_CONTROL, MIB, Server, run_scenario, poll_until
 
 sys.path.append(str(Path(__file__).parents[2] / "upgrade"))
 from release_fixtures import extract_store  # noqa: E402
@@ -28,14 +28,14 @@ def run(workspace):
     # The migration waits in its first writeback until the backup has reached the data file.
     faults.set_rule(1, faults.WRITEBACK, "/blocks/0", error_number=0, delay_ms=60000)
     server = Server(workspace, disk + "/data", environment=faults.environment).start()
-    assert wait_until(lambda: faults.get_hit_count(1) > 0, 60)
+    assert poll_until(lambda: faults.get_hit_count(1) > 0, 60)
     delay_ms = 0 if IS_CONTROL else 60000
     faults.set_rule(0, faults.SEEK, "", error_number=0, count=1, delay_ms=delay_ms)
     with ThreadPoolExecutor() as pool:
         pending_backup = pool.submit(server.run_command, "backup", disk + "/backup")
-        assert wait_until(lambda: faults.get_hit_count(0) == 1, 60)
+        assert poll_until(lambda: faults.get_hit_count(0) == 1, 60)
         faults.clear_rule(1)
-        assert wait_until(lambda: not os.path.exists(disk + "/data/data"), 60)
+        assert poll_until(lambda: not os.path.exists(disk + "/data/data"), 60)
         faults.clear_rule(0)
     backup = pending_backup.result()
     server.stop()

@@ -7,7 +7,7 @@ if done within 30 s.
 import time
 
 from history_store import archive_snapshot
-from store_harness import BLOCK_SIZE, IS_CONTROL, MIB, Server, flip_bit, run_scenario, wait_until
+from store_harness import BLOCK_SIZE, IS_CONTROL, MIB, Server, flip_bit, run_scenario, poll_until
 
 
 def run(workspace):
@@ -20,9 +20,9 @@ def run(workspace):
     )
     time.sleep(1)
     server.run_admin("delete-snapshot", "old")
-    assert wait_until(lambda: server.get_health()[0] == 0, 15)
+    assert poll_until(lambda: server.get_health()[0] == 0, 15)
     if IS_CONTROL:
-        assert wait_until(lambda: server.get_metrics()["log_used_bytes"] == 0, 40, 1)
+        assert poll_until(lambda: server.get_metrics()["log_used_bytes"] == 0, 40, 1)
     server.stop()
     checks = [server.run_command("check") for _ in range(3)]
     return (

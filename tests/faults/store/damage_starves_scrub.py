@@ -18,7 +18,7 @@ from store_harness import (
     flip_bit,
     get_status,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 FILE_SIZE = 150 * MIB
@@ -45,7 +45,7 @@ def run(workspace):
     assert all(
         get_status(client.read_data, *location, BLOCK_SIZE) == IO for location in locations[:2]
     )
-    is_found = wait_until(
+    is_found = poll_until(
         lambda: "/small" in server.get_health()[1], start_time + 112 - time.monotonic(), 1
     )
     return (

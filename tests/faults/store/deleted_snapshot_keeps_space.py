@@ -5,7 +5,7 @@ Neither time, a restart nor `rangefs check` frees them. --control has no read er
 """
 
 from history_store import archive_snapshot
-from store_harness import BLOCK_SIZE, DiskFaults, IS_CONTROL, MIB, Server, run_scenario, wait_until
+from store_harness import BLOCK_SIZE, DiskFaults, IS_CONTROL, MIB, Server, run_scenario, poll_until
 
 
 def run(workspace):
@@ -21,7 +21,7 @@ def run(workspace):
     if not IS_CONTROL:
         faults.set_rule(0, faults.READ, "/history.0", count=1)
     server.run_admin("delete-snapshot", "old")
-    wait_until(lambda: get_used_mib() < 50, 70, 1)
+    poll_until(lambda: get_used_mib() < 50, 70, 1)
     print(
         f"failed reads: {faults.get_hit_count(0)}; pool_used={get_used_mib():.0f} MiB;"
         f" health={server.get_health()}"
@@ -29,7 +29,7 @@ def run(workspace):
     server.stop()
     print("check:", server.run_command("check").stdout.strip())
     server.start()
-    wait_until(lambda: get_used_mib() < 50, 5)
+    poll_until(lambda: get_used_mib() < 50, 5)
     return (
         get_used_mib() < 50,
         "the pool uses about 1 MiB once no snapshot exists",

@@ -2,7 +2,7 @@
 import os
 import time
 
-from store_harness import BLOCK_SIZE, MIB, wait_until
+from store_harness import BLOCK_SIZE, MIB, poll_until
 
 FILLER_COUNT = 4200  # Old versions are archived once there are 4,096.
 
@@ -24,7 +24,7 @@ def archive_snapshot(server, client, old_data, new_data):
     for filler_handle in filler_handles:
         client.set_mode(filler_handle, 0o644)
     history_path = server.data_directory + "/history.0"
-    assert wait_until(
+    assert poll_until(
         lambda: os.path.exists(history_path) and os.path.getsize(history_path) >= 4000 * BLOCK_SIZE,
         20,
     )
@@ -32,5 +32,5 @@ def archive_snapshot(server, client, old_data, new_data):
     checkpoint_count = server.get_metrics()["checkpoints_total"]
     for _ in range(66):
         client.write_data(padding_handle, 0, bytes(MIB))
-    assert wait_until(lambda: server.get_metrics()["checkpoints_total"] > checkpoint_count, 40)
+    assert poll_until(lambda: server.get_metrics()["checkpoints_total"] > checkpoint_count, 40)
     return handle

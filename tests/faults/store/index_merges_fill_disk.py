@@ -23,7 +23,7 @@ from store_harness import (
     pack_putfh,
     pack_write,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 LEDGER_COUNT = 600
@@ -67,7 +67,7 @@ def run(workspace):
         return get_status(client.write_data, other_handle, 0, b"x" * BLOCK_SIZE)
 
     expected = f"a write succeeds after all {LEDGER_COUNT} ledgers are deleted"
-    if wait_until(lambda: write_record() == OK, 35, 0.5):
+    if poll_until(lambda: write_record() == OK, 35, 0.5):
         return True, expected, "NFS4_OK"
     first_status = write_record()
     print("health:", server.get_health())
@@ -76,7 +76,7 @@ def run(workspace):
     print("check:", server.run_command("check").stdout.strip())
     print("export:", server.run_command("export", workspace.path + "/export").stdout.strip()[-200:])
     client = server.start().connect()
-    wait_until(lambda: write_record() == OK, 10, 0.5)
+    poll_until(lambda: write_record() == OK, 10, 0.5)
     return (
         False,
         expected,

@@ -19,7 +19,7 @@ from store_harness import (
     get_free_bytes,
     get_status,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 
@@ -37,11 +37,11 @@ def run(workspace):
     def write_record():
         return get_status(client.write_data, handle, 0, b"x" * BLOCK_SIZE)
 
-    assert wait_until(
+    assert poll_until(
         lambda: server.get_metrics()["pool_free_bytes"] + get_free_bytes(disk) > 100 * MIB, 45, 1
     )
     time.sleep(2)
-    wait_until(lambda: write_record() == OK, 35, 1)
+    poll_until(lambda: write_record() == OK, 35, 1)
     metrics = server.get_metrics()
     return (
         write_record() == OK,

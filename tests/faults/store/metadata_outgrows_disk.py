@@ -26,7 +26,7 @@ from store_harness import (
     pack_uint32,
     pack_uint64,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 CLIENT_COUNT = 50
@@ -70,7 +70,7 @@ def run(workspace):
     handle = client.create_file("ledger")
     write_interleaved_files(client, ["first", "second"], 1 << 30)
     client.remove_name("first")
-    assert wait_until(lambda: client.get_available_bytes() > 100 * MIB, 40)
+    assert poll_until(lambda: client.get_available_bytes() > 100 * MIB, 40)
     print(
         f"space_avail is {client.get_available_bytes() // MIB} MiB; the file system has"
         f" {get_free_bytes(disk) // MIB} MiB free"
@@ -85,7 +85,7 @@ def run(workspace):
     try:
         client.remove_name("second")
         checkpoint_count = server.get_metrics()["checkpoints_total"]
-        wait_until(lambda: server.get_metrics()["checkpoints_total"] > checkpoint_count, 35, 1)
+        poll_until(lambda: server.get_metrics()["checkpoints_total"] > checkpoint_count, 35, 1)
         statuses = []
         for _ in range(5):
             time.sleep(1)

@@ -16,7 +16,7 @@ from store_harness import (
     Server,
     get_status,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 sys.path.append(str(Path(__file__).parents[2] / "upgrade"))
@@ -35,7 +35,7 @@ def run(workspace):
     server = Server(workspace, disk + "/data", environment=faults.environment).start()
     client = server.connect()
     assert get_status(client.read_data, client.lookup_name("ledger"), 3 * MIB, BLOCK_SIZE) == IO
-    wait_until(lambda: "/ledger" in server.get_health()[1], 90, 0.5)
+    poll_until(lambda: "/ledger" in server.get_health()[1], 90, 0.5)
     health_status, health = server.get_health()
     server.stop()
     check = server.run_command("check")

@@ -8,7 +8,7 @@ import os
 import time
 
 from history_store import FILLER_COUNT
-from store_harness import BLOCK_SIZE, IS_CONTROL, Server, flip_bit, run_scenario, wait_until
+from store_harness import BLOCK_SIZE, IS_CONTROL, Server, flip_bit, run_scenario, poll_until
 
 
 def run(workspace):
@@ -31,7 +31,7 @@ def run(workspace):
         server.run_admin("create-snapshot", f"day-{day}")
     client.write_data(handle, 0, b"balance of day 40")
     change_other_files(0o644)
-    assert wait_until(
+    assert poll_until(
         lambda: os.path.exists(history_path) and os.path.getsize(history_path) > 2 * BLOCK_SIZE, 60
     )
     # The ledger has the least file ID with a history, so that takes blocks 0 and 1.

@@ -16,7 +16,7 @@ from store_harness import (
     find_bytes,
     flip_bit,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 
@@ -32,8 +32,8 @@ def check_last_write(workspace):
         faults.set_rule(index, faults.SYNC, name, error_number=0, delay_ms=100_000)
     with ThreadPoolExecutor() as executor:
         write = executor.submit(client.write_data, handle, 0, expected_data)
-        wait_until(lambda: write.done() or faults.get_hit_count(1) > 0, 50)
-        if not wait_until(write.done, 1):
+        poll_until(lambda: write.done() or faults.get_hit_count(1) > 0, 50)
+        if not poll_until(write.done, 1):
             faults.clear_rule(1)
             del marks[Path(data_directory, "log.mark.copy")]
         write.result()

@@ -19,7 +19,7 @@ from store_harness import (
     get_free_bytes,
     get_status,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 
@@ -31,19 +31,19 @@ def run(workspace):
     write_interleaved_files(client, ["first", "second"], 120 * MIB)
     if not IS_CONTROL:
         client.remove_name("first")
-    assert wait_until(lambda: server.get_metrics()["log_used_bytes"] == 0, 40, 1)
+    assert poll_until(lambda: server.get_metrics()["log_used_bytes"] == 0, 40, 1)
     server.stop()
     client = server.start().connect()
     time.sleep(1)
     fill_file_system(disk + "/other-program")
     for name in set(client.list_directory()) - {"ledger"}:
         client.remove_name(name)
-    wait_until(lambda: server.get_metrics()["checkpoints_total"] > 0, 60, 1)
+    poll_until(lambda: server.get_metrics()["checkpoints_total"] > 0, 60, 1)
 
     def write_record():
         return get_status(client.write_data, handle, 0, b"x" * BLOCK_SIZE)
 
-    wait_until(lambda: write_record() == OK, 10, 1)
+    poll_until(lambda: write_record() == OK, 10, 1)
     metrics = server.get_metrics()
     return (
         write_record() == OK and metrics["checkpoints_total"] > 0,

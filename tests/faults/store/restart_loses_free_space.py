@@ -17,7 +17,7 @@ from store_harness import (
     get_free_bytes,
     get_status,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 
@@ -42,7 +42,7 @@ def run(workspace):
     def write_record():
         return get_status(client.write_data, handles[0], 0, b"balance=200")
 
-    wait_until(lambda: write_record() == OK, 40, 1)
+    poll_until(lambda: write_record() == OK, 40, 1)
     metrics = server.get_metrics()
     return (
         write_record() == OK,

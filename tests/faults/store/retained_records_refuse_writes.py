@@ -17,7 +17,7 @@ from store_harness import (
     get_status,
     pack_write,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 BLOCK_COUNT = 17001
@@ -45,11 +45,11 @@ def run(workspace):
         indexes = range(first_index, first_index + WRITES_PER_CALL)
         writes = [pack_write(index * BLOCK_SIZE + 1, b"o") for index in indexes]
         get_status(client.call_on_file, handle, *writes)
-    assert wait_until(lambda: write_record() == IO, 60)
+    assert poll_until(lambda: write_record() == IO, 60)
     faults.clear_rule(0)
     size = (BLOCK_COUNT - 1) * BLOCK_SIZE
     assert client.read_data(handle, BLOCK_SIZE, size) == b"o" * size
-    wait_until(lambda: write_record() == OK, 60)
+    poll_until(lambda: write_record() == OK, 60)
     status = write_record()
     assert client.read_data(handle, BLOCK_SIZE, size) == b"o" * size
     return status == OK, "a partial write to an intact block succeeds", format_status(status)

@@ -17,7 +17,7 @@ from store_harness import (
     evict_page_cache,
     get_status,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 FILE_COUNT = 150
@@ -45,7 +45,7 @@ def run(workspace):
     time.sleep(33)
     assert faults.get_hit_count(0) > 0
     faults.clear_rule(0)
-    wait_until(lambda: server.get_health()[0] == 0, 10, 1)
+    poll_until(lambda: server.get_health()[0] == 0, 10, 1)
     server.stop()
     server.environment = dict(os.environ)
     client = server.start().connect()

@@ -21,7 +21,7 @@ from store_harness import (
     pack_putfh,
     pack_uint32,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 CLIENT_COUNT = 50
@@ -84,13 +84,13 @@ def run(workspace):
         return get_status(client.write_data, handle, 0, b"x" * BLOCK_SIZE)
 
     expected = "a write succeeds after the large files are deleted"
-    if wait_until(lambda: write_record() == OK, 35, 1):
+    if poll_until(lambda: write_record() == OK, 35, 1):
         return True, expected, "NFS4_OK"
     first_status = write_record()
     server.stop()
     client = server.start().connect()
     time.sleep(5)
-    wait_until(lambda: write_record() == OK, 10, 1)
+    poll_until(lambda: write_record() == OK, 10, 1)
     return (
         False,
         expected,

@@ -1,22 +1,19 @@
 """Shared code of the store scripts: a synchronous NFSv4.2 client, a server process and disk faults.
 """
 
-import contextlib
 import os
 import select
-import shutil
 import signal
 import socket
 import struct
 import subprocess
-import sys
 import tempfile
 import time
-import traceback
 
-PROGRAM = os.path.join(os.environ["RANGEFS_BUILD_DIRECTORY"], "rangefs")
+import common
+from common import IS_CONTROL, PROGRAM, poll_until  # noqa: F401
+
 SCRIPT_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
-IS_CONTROL = "--control" in sys.argv
 MINOR_VERSION = 2
 BLOCK_SIZE = 4096
 MIB = 1 << 20
@@ -134,6 +131,14 @@ class Client:
     def close(self):
         self.input.close()
         self.stream.close()
+
+    def end_client_id(self):
+        """Without this, a restart keeps the files that the client may hold in grace for a lease."""
+        destroy_session = pack_uint32(44) + self.session_id
+        for operation in destroy_session, pack_uint32(57) + pack_uint64(self.client_id):
+            self.send_compound([operation])
+            self.receive_compound()
+        self.close()
 
     def send_compound(self, operations):
         self.xid += 1
@@ -332,13 +337,6 @@ def get_status(function, *arguments):
         return error.status
 
 
-def wait_until(predicate, timeout, interval=0.1):
-    deadline = time.monotonic() + timeout
-    while not (result := predicate()) and time.monotonic() < deadline:
-        time.sleep(interval)
-    return result
-
-
 class StartError(Exception):
     """The server exited before it listened."""
 
@@ -433,7 +431,7 @@ class Server:
         handle = client.create_file("checkpoint-padding")
         for _ in range(66):
             client.write_data(handle, 0, bytes(MIB))
-        if not wait_until(lambda: self.get_metrics()["log_used_bytes"] < 65 * MIB, 40):
+        if not poll_until(lambda: self.get_metrics()["log_used_bytes"] < 65 * MIB, 40):
             raise TimeoutError("no checkpoint within 40 s")
         client.remove_name("checkpoint-padding")
 
@@ -505,20 +503,13 @@ class DiskFaults:
         return self.RULE.unpack_from(self.rules, index * self.RULE.size)[7]
 
 
-class Workspace:
-    def __init__(self, stack):
-        self.stack = stack
-        self.path = tempfile.mkdtemp(prefix="rangefs-store-")
-        stack.callback(shutil.rmtree, self.path, ignore_errors=True)
+class Workspace(common.Workspace):
+    def __init__(self):
+        super().__init__()
+        self.path = self.directory
 
     def mount_tmpfs(self, size_mib, name="disk"):
-        path = os.path.join(self.path, name)
-        os.mkdir(path)
-        subprocess.run(
-            ["mount", "-t", "tmpfs", "-o", f"size={size_mib}m", "tmpfs", path], check=True
-        )
-        self.stack.callback(subprocess.run, ["umount", "--lazy", path])
-        return path
+        return self.create_tmpfs(name, f"size={size_mib}m")
 
 
 def get_free_bytes(path):
@@ -548,13 +539,5 @@ def evict_page_cache(path):
 
 def run_scenario(scenario):
     """`scenario(workspace)` returns (is_correct, expected, actual)."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    try:
-        with contextlib.ExitStack() as stack:
-            is_correct, expected, actual = scenario(Workspace(stack))
-    except Exception:
-        traceback.print_exc()
-        print("the harness failed")
-        sys.exit(2)
-    print(f"expected: {expected}\nactual:   {actual}")
-    sys.exit(0 if is_correct else 1)
+    workspace = Workspace()
+    common.report_scenario(lambda: scenario(workspace), workspace)

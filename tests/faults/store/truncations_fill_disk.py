@@ -11,7 +11,7 @@ import os
 import subprocess
 import time
 
-from store_harness import IS_CONTROL, MIB, PROGRAM, Server, run_scenario, wait_until
+from store_harness import IS_CONTROL, MIB, PROGRAM, Server, run_scenario, poll_until
 
 FILE_SIZE = 800 << 10
 
@@ -25,7 +25,7 @@ def run(workspace):
     )
     workspace.stack.callback(mount.wait, 20)
     workspace.stack.callback(mount.terminate)
-    assert wait_until(lambda: os.path.ismount(mount_point), 10)
+    assert poll_until(lambda: os.path.ismount(mount_point), 10)
     client = server.connect()
     client.create_file("report")
     client.write_data(client.create_file("archive"), 0, b"a" * (200 * MIB))
@@ -47,7 +47,7 @@ def run(workspace):
         f" {get_used_mib():.0f} MiB used"
     )
     client.remove_name("archive")
-    wait_until(lambda: get_used_mib() < 50, 60, 1)
+    poll_until(lambda: get_used_mib() < 50, 60, 1)
     return (
         result == "no error" and get_used_mib() < 50,
         "no error while the files hold 201 MiB, and about 1 MiB used after the deletion",

@@ -15,7 +15,7 @@ from store_harness import (
     Server,
     flip_bit,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 
@@ -35,7 +35,7 @@ def run(workspace):
     )
     print("health after the damage:", server.get_health())
     server.run_admin("delete-snapshot", "old")
-    wait_until(lambda: server.get_health()[0] == 0, 10)
+    poll_until(lambda: server.get_health()[0] == 0, 10)
     time.sleep(2)
     server.force_checkpoint(server.connect())
     server.stop()
@@ -43,7 +43,7 @@ def run(workspace):
         check = server.run_command("check")
         print(f"check exits with {check.returncode}:", check.stdout.strip())
     server.start()
-    wait_until(lambda: server.get_health()[0] == 0, 10)
+    poll_until(lambda: server.get_health()[0] == 0, 10)
     health, used_mib = server.get_health(), server.get_metrics()["pool_used_bytes"] / MIB
     return (
         health[0] == 0 and check.returncode == 0 and used_mib < 50,

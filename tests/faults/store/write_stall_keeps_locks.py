@@ -9,7 +9,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from store_harness import DiskFaults, IS_CONTROL, MIB, PROGRAM, Server, run_scenario, wait_until
+from store_harness import DiskFaults, IS_CONTROL, MIB, PROGRAM, Server, run_scenario, poll_until
 
 STALL_SECONDS = 45
 WRITE_COUNT = 200
@@ -22,7 +22,7 @@ def open_on_new_mount(workspace, server, name):
     mount = subprocess.Popen(command, stdout=subprocess.DEVNULL)
     workspace.stack.callback(mount.wait, 60)
     workspace.stack.callback(mount.terminate)
-    assert wait_until(lambda: os.path.ismount(path), 60)
+    assert poll_until(lambda: os.path.ismount(path), 60)
     descriptor = os.open(path + "/ledger", os.O_RDWR | os.O_DSYNC)
     workspace.stack.callback(os.close, descriptor)
     return descriptor

@@ -15,7 +15,7 @@ from store_harness import (
     NfsError,
     Server,
     run_scenario,
-    wait_until,
+    poll_until,
 )
 
 
@@ -28,7 +28,7 @@ def run(workspace):
     write_count, start_time = 0, time.monotonic()
     with contextlib.suppress(OSError, NfsError):
         client.write_data(handle, 0, b"d" * (2 * MIB))
-        assert wait_until(lambda: faults.get_hit_count(0) > 0, 40)
+        assert poll_until(lambda: faults.get_hit_count(0) > 0, 40)
         start_time = time.monotonic()
         time.sleep(2)
         while time.monotonic() < start_time + 40:
@@ -36,7 +36,7 @@ def run(workspace):
             write_count += 1
             time.sleep(0.1)
     duration = time.monotonic() - start_time
-    wait_until(lambda: server.process.poll() is not None, 2)
+    poll_until(lambda: server.process.poll() is not None, 2)
     return (
         write_count == 0 and server.process.poll() == 1,
         "exit status 1, and no write acknowledged from 2 s after the error on",

@@ -10,7 +10,7 @@ import socket
 import threading
 import urllib.request
 
-from harness import IS_CONTROL, Server, find_free_port, run_scenario, wait_until
+from harness import IS_CONTROL, Server, find_free_port, run_scenario, poll_until
 import nfs_client
 import wire_format as wire
 
@@ -77,7 +77,7 @@ def check_audit() -> tuple[bool, str, str]:
             client.call([wire.PUTROOTFH, wire.build_remove(b"last")])
             return audit_path.exists() and b'"/last"' in audit_path.read_bytes()
 
-        if not wait_until(is_queue_drained, 80):
+        if not poll_until(is_queue_drained, 80):
             raise RuntimeError("the audit queue did not drain")
         text = audit_path.read_bytes() + server.log_path.read_bytes()
         count = sum(name in text for name in names)

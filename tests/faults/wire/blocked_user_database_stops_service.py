@@ -10,7 +10,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from harness import IS_CONTROL, Server, run_scenario, wait_until
+from harness import IS_CONTROL, Server, run_scenario, poll_until
 from nfs_client import receive_record
 import wire_format as wire
 
@@ -54,7 +54,7 @@ def check_service(directory: Path) -> tuple[bool, str, str]:
         try:
             for _ in range(CONNECTION_COUNT):
                 streams.append(send_as_nobody(server.port))
-                if not wait_until((directory / "entered").exists, 30):
+                if not poll_until((directory / "entered").exists, 30):
                     raise RuntimeError("the server did not call getgrouplist")
                 server.connect_client().open_file(b"ledger", create=True)
             (directory / "recovered").touch()

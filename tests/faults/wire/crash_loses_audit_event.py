@@ -8,7 +8,7 @@ which the restart must then not repeat.
 import contextlib
 import os
 
-from harness import IS_CONTROL, Server, run_scenario, wait_until
+from harness import IS_CONTROL, Server, run_scenario, poll_until
 import wire_format as wire
 
 
@@ -26,7 +26,7 @@ def check_audit_log() -> tuple[bool, str, str]:
         with contextlib.suppress(TimeoutError):
             client.call([wire.PUTROOTFH, wire.build_remove(b"ledger")])
         if IS_CONTROL:
-            wait_until(has_event, 30)
+            poll_until(has_event, 30)
         server.kill()
         if not IS_CONTROL:
             audit_path.unlink()

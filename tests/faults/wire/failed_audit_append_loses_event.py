@@ -8,7 +8,7 @@ its write.
 import json
 import sys
 
-from harness import Server, run_scenario, wait_until
+from harness import Server, run_scenario, poll_until
 import wire_format as wire
 
 
@@ -19,7 +19,7 @@ def check_audit_log() -> tuple[bool, str, str]:
         client.open_file(b"ledger", create=True).close()
         audit_path.mkdir()
         client.call([wire.PUTROOTFH, wire.build_remove(b"ledger")])
-        assert wait_until(lambda: b"cannot append" in server.log_path.read_bytes(), 30)
+        assert poll_until(lambda: b"cannot append" in server.log_path.read_bytes(), 30)
         # This makes an erasure of the event's row durable.
         client.open_file(b"later", create=True).close()
         server.kill()

@@ -6,7 +6,7 @@ session. With --control the rename precedes the partition.
 """
 
 import wire_format as wire
-from harness import IS_CONTROL, Server, run_scenario, wait_until
+from harness import IS_CONTROL, Server, run_scenario, poll_until
 from nfs_client import expect_status
 
 RECORD = wire.ByteRange(0, 4096)
@@ -25,7 +25,7 @@ def check_pending_rename() -> tuple[bool, str, str]:
 
         holder = server.connect_client()
         holder_guard = holder.open_file(b"guard")
-        assert wait_until(lambda: holder_guard.request_lock(RECORD).status == wire.Status.OK, 60)
+        assert poll_until(lambda: holder_guard.request_lock(RECORD).status == wire.Status.OK, 60)
         holder.open_file(b"ledger", create=True).write_data(0, b"new")
 
         kernel.establish_session()

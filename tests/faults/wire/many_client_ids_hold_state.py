@@ -9,7 +9,7 @@ import contextlib
 import socket
 import sys
 
-from harness import IS_CONTROL, Server, run_scenario, wait_until
+from harness import IS_CONTROL, Server, run_scenario, poll_until
 import nfs_client
 import wire_format as wire
 
@@ -33,14 +33,14 @@ def check_memory() -> tuple[bool, str, str]:
                 file = clients[-1].open_file(b"%d" % index, create=True)
                 reply = file.client.call([wire.build_putfh(file.handle), *opens])
                 nfs_client.expect_status(reply, "OPEN")
-        if wait_until(lambda: not server.is_running(), 5):
+        if poll_until(lambda: not server.is_running(), 5):
             return False, "running", server.read_log_tail(60)
         if "--expired" in sys.argv:
             for client in clients:
                 client.disconnect()
             client = server.connect_client()
             request = [wire.build_putfh(file.handle), *opens]
-            is_opened = wait_until(lambda: client.call(request).status == wire.Status.OK, 30)
+            is_opened = poll_until(lambda: client.call(request).status == wire.Status.OK, 30)
             return is_opened, "is_opened=True", f"{is_opened=}"
         connect = socket.create_connection
         socket.create_connection = lambda peer, timeout: connect(peer, timeout, ("127.0.0.2", 0))

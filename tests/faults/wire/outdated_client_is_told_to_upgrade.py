@@ -4,7 +4,7 @@
 With --control the client asks for those of 0.4.0, which are granted without a warning.
 """
 
-from harness import IS_CONTROL, Server, run_scenario, wait_until
+from harness import IS_CONTROL, Server, run_scenario, poll_until
 import wire_format as wire
 
 EXTENSIONS = 0x52460000
@@ -16,7 +16,7 @@ def check_negotiation():
     with Server() as server:
         request = wire.Operation(EXTENSIONS, wire.pack_uint64(FEATURES))
         is_refused = server.connect_client().call([request]).status != wire.Status.OK
-        is_logged = is_refused and wait_until(
+        is_logged = is_refused and poll_until(
             lambda: UPGRADE_STEP in server.read_log_tail(4000)
             and any(event["event"] == "outdated_client" for event in server.read_audit_events()),
             30,

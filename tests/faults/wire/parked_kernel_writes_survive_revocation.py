@@ -11,7 +11,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import wire_format as wire
-from harness import IS_CONTROL, Server, run_scenario, wait_until
+from harness import IS_CONTROL, Server, run_scenario, poll_until
 from lock_holder import StoppedDelegationHolder
 
 RECORD = wire.ByteRange(0, 4096)
@@ -30,7 +30,7 @@ def check_write_after_revocation() -> tuple[bool, str, str]:
                 for offset in WRITE_OFFSETS
             ]
             if not IS_CONTROL:
-                assert wait_until(lambda: "ledger" in server.run_admin("waits").stdout, 30)
+                assert poll_until(lambda: "ledger" in server.run_admin("waits").stdout, 30)
             listing = server.run_admin("clients").stdout
             client_id = re.search(r"([0-9a-f]{16}) +Linux NFS", listing)[1]
             server.run_admin("revoke", client_id).check_returncode()

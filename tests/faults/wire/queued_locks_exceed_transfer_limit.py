@@ -7,7 +7,7 @@ With --control the limit covers all calls.
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import IS_CONTROL, PYTHON_PACKAGE_DIRECTORY, Server, run_scenario, wait_until
+from harness import IS_CONTROL, PYTHON_PACKAGE_DIRECTORY, Server, run_scenario, poll_until
 import wire_format as wire
 
 CALL_COUNT = 24
@@ -32,7 +32,7 @@ def check_handoff() -> tuple[bool, str, str]:
             wait_count = server.run_admin("waits").stdout.count("/ledger")
             return wait_count + sum(call.done() for call in calls)
 
-        assert wait_until(lambda: count_started_calls() >= CALL_COUNT, 60)
+        assert poll_until(lambda: count_started_calls() >= CALL_COUNT, 60)
         blocker.release()
         offsets = [2 * index for index, call in enumerate(calls) if call.exception() is None]
         other = server.connect_client(0).open_file(b"ledger")

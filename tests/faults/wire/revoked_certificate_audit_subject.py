@@ -6,7 +6,7 @@ The control refuses the same certificate with a client rule instead of the revoc
 
 import subprocess
 
-from harness import IS_CONTROL, Server, run_scenario, wait_until
+from harness import IS_CONTROL, Server, run_scenario, poll_until
 from tls_support import create_certificate, create_tls_config, start_tls_proxy
 import wire_format as wire
 
@@ -38,7 +38,7 @@ def check_audit_event() -> tuple[bool, str, str]:
             return False, "the connection is refused", "the connection is accepted"
         except (ConnectionError, wire.RpcError):
             pass
-        wait_until(server.read_audit_events, 5)
+        poll_until(server.read_audit_events, 5)
         events = [
             {key: event.get(key) for key in ("reason", "certificate")}
             for event in server.read_audit_events()

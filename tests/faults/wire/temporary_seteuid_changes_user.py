@@ -7,7 +7,7 @@ With --control the server restarts after the program has regained its user ID.
 import subprocess
 import sys
 
-from harness import IS_CONTROL, PYTHON_PACKAGE_DIRECTORY, Server, run_scenario, wait_until
+from harness import IS_CONTROL, PYTHON_PACKAGE_DIRECTORY, Server, run_scenario, poll_until
 
 PROGRAM_TEXT = """
 import os, sys, rangefs
@@ -49,7 +49,7 @@ def check_owner():
         program.stdin.write(b"\n")
         exit_code = program.wait(60)
         audit_path = server.data_directory / "audit.log"
-        wait_until(lambda: audit_path.exists() and b'"/report"' in audit_path.read_bytes(), 30)
+        poll_until(lambda: audit_path.exists() and b'"/report"' in audit_path.read_bytes(), 30)
         uids = [event["uid"] for event in server.read_audit_events() if event["event"] == "remove"]
     return (exit_code, uids) == (0, [0]), "exit_code=0 uids=[0]", f"{exit_code=} {uids=}"
 

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "base/acl.h"
 #include "fuzz/targets.h"
 
 namespace rangefs {
@@ -23,6 +24,20 @@ TEST(FuzzTest, DecodersAndFramingSurviveSeededInput) {
     fuzz_decoders(input);
     fuzz_framing(input);
   }
+}
+
+TEST(FuzzTest, AclParsersSurviveSeededInputAndDamagedAcls) {
+  const Acl acl = Acl::parse_text("u::rw,u:2:r,g::-,g:3:wx,o::r").value();
+  int valid_count = 0;
+  for (uint64_t seed = 0; seed < 3000; ++seed) {
+    const std::string input = generate_input(seed, 40, 0);
+    valid_count += fuzz_acls(input) ? 1 : 0;
+    for (std::string damaged : {acl.format_text(), acl.encode_xattr()}) {
+      damaged[seed % damaged.size()] = input[0];
+      fuzz_acls(damaged);
+    }
+  }
+  EXPECT_GT(valid_count, 1000);
 }
 
 TEST(FuzzTest, LogReaderSurvivesSeededDamage) {

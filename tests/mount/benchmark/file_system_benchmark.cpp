@@ -3,9 +3,13 @@
 #include <benchmark/benchmark.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/aio_abi.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <array>
+#include <random>
+#include <thread>
 #include <vector>
 
 #include "base/check.h"
@@ -92,6 +96,62 @@ void scan_ledger(benchmark::State& state) {
     scan_records(file, static_cast<short>(state.range(0)));
 }
 
+/// A desktop's 200 record operations a second on the file "ledger", `state.range(0)` at a time.
+void run_desktop(benchmark::State& state) {
+  constexpr int64_t kWorkingSetSize = 512;
+  constexpr int64_t kUpdatePeriod = 50;
+  constexpr std::chrono::milliseconds kInterval{5};
+  const UniqueFd file = open_file("ledger");
+  std::vector<char> records(kWorkingSetSize * kRecordSize);
+  for (size_t offset = 0; offset < records.size(); offset += 16 * kRecordSize) {
+    RANGEFS_CHECK(pread(file.get(), &records[offset], 16 * kRecordSize, offset) > 0);
+  }
+  const auto start_time = std::chrono::steady_clock::now();
+  int64_t count = 0;
+  for ([[maybe_unused]] auto iteration : state) {
+    if (count % state.range(0) == 0) std::this_thread::sleep_until(start_time + count * kInterval);
+    const off_t offset = count * 37 % kWorkingSetSize * kRecordSize;
+    set_lock(file, F_WRLCK, offset);
+    RANGEFS_CHECK(pread(file.get(), records.data(), kRecordSize, offset) == kRecordSize);
+    if (++count % kUpdatePeriod == 0) {
+      RANGEFS_CHECK(pwrite(file.get(), records.data(), kRecordSize, offset) == kRecordSize);
+      RANGEFS_CHECK(fdatasync(file.get()) == 0);
+    }
+    set_lock(file, F_UNLCK, offset);
+  }
+}
+
+/// Direct reads of random records of the file "ledger", with `state.range(0)` of them in flight.
+void read_directly(benchmark::State& state) {
+  struct alignas(kRecordSize) Record {
+    std::array<char, kRecordSize> bytes;
+  };
+  const UniqueFd file(open("ledger", O_RDONLY | O_DIRECT));
+  const off_t record_count = lseek(file.get(), 0, SEEK_END) / kRecordSize;
+  std::vector<Record> records(state.range(0));
+  aio_context_t context = 0;
+  RANGEFS_CHECK(record_count > 0 && syscall(SYS_io_setup, records.size(), &context) == 0);
+  std::minstd_rand generator;  // NOLINT(cert-msc32-c, cert-msc51-cpp): each run reads the same.
+  const auto submit_read = [&](uint64_t index) {
+    iocb call{.aio_data = index,
+              .aio_lio_opcode = IOCB_CMD_PREAD,
+              .aio_fildes = static_cast<uint32_t>(file.get()),
+              .aio_buf = reinterpret_cast<uint64_t>(&records[index]),
+              .aio_nbytes = kRecordSize,
+              .aio_offset = static_cast<off_t>(generator()) % record_count * kRecordSize};
+    iocb* calls = &call;
+    RANGEFS_CHECK(syscall(SYS_io_submit, context, 1, &calls) == 1);
+  };
+  for (size_t index = 0; index < records.size(); ++index) submit_read(index);
+  for ([[maybe_unused]] auto iteration : state) {
+    io_event event{};
+    RANGEFS_CHECK(syscall(SYS_io_getevents, context, 1, 1, &event, nullptr) == 1);
+    RANGEFS_CHECK(event.res == kRecordSize);
+    submit_read(event.data);
+  }
+  syscall(SYS_io_destroy, context);
+}
+
 /// Opens the files small/0, small/1 and so on with `open_flags`, one at a time.
 void visit_small_ledgers(benchmark::State& state, int open_flags, void (*visit)(const UniqueFd&)) {
   for ([[maybe_unused]] auto iteration : state) {
@@ -140,6 +200,8 @@ BENCHMARK(update_record_durably)->UseRealTime()->Threads(1)->Threads(64);
 BENCHMARK(transfer_blocks<pread>)->UseRealTime()->Arg(kRecordSize)->Arg(1 << 20);
 BENCHMARK(transfer_blocks<pwrite>)->UseRealTime()->Arg(kRecordSize)->Arg(1 << 20);
 BENCHMARK(scan_ledger)->UseRealTime()->Iterations(1)->Arg(F_RDLCK)->Arg(F_WRLCK);
+BENCHMARK(run_desktop)->UseRealTime()->Iterations(1000)->Arg(1)->Arg(10);
+BENCHMARK(read_directly)->UseRealTime()->Iterations(5000)->Arg(1)->Arg(16);
 BENCHMARK(scan_small_ledgers)->UseRealTime()->Iterations(1)->Arg(O_RDONLY)->Arg(O_RDWR);
 BENCHMARK(post_to_small_ledgers)->UseRealTime()->Iterations(1);
 BENCHMARK(get_status_by_name)->UseRealTime()->Threads(1)->Threads(64);

@@ -20,14 +20,14 @@ ClientConnection::ClientConnection(World& world, Host& host, size_t client_index
   }
 }
 
-void ClientConnection::forget_link() {
+void ClientConnection::erase_link() {
   link_.reset();
   send_to_server_ = nullptr;
 }
 
 void ClientConnection::reconnect() {
   if (link_) link_->close(host_);
-  forget_link();
+  erase_link();
   host_.schedule(scheduler_.draw_skewed_duration(100ms), [this] { connect_to_server(); });
 }
 
@@ -40,6 +40,8 @@ void ClientConnection::connect_to_server() {
     return;
   }
   scheduler_.trace("{} connects to {}", host_.get_name(), server.host->get_name());
+  is_server_new_ = server.frontend->get_start_time() > server_start_time_;
+  if (is_server_new_) server_start_time_ = server.frontend->get_start_time();
   link_ = Link::create(host_, *server.host);
   link_->set_close_handler(host_, [this] {
     scheduler_.trace("{} is disconnected", host_.get_name());

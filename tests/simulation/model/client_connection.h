@@ -24,7 +24,9 @@ class ClientConnection {
   /// Closes the connection without calling `handle_disconnect`, and connects again.
   void reconnect();
   /// The process has been killed.
-  void forget_link();
+  void erase_link();
+  /// Whether the current server started after every other one that this connection has reached.
+  [[nodiscard]] bool is_server_new() const { return is_server_new_; }
 
   void delay_callbacks(Duration duration);
   void delay_callback_replies(Duration duration);
@@ -49,6 +51,8 @@ class ClientConnection {
   Handlers handlers_;
   std::vector<const ServerAddress*> servers_;
   size_t server_index_ = 0;
+  Time server_start_time_ = Time::min();  // The latest.
+  bool is_server_new_ = false;
   std::shared_ptr<Link> link_;
   RecordHandler send_to_server_;
   Time callback_delay_end_{};

@@ -29,7 +29,7 @@ void ClientHost::kill_process(Duration duration) {
   host_.end_process();
   for (size_t index = 0; index < connections_.size(); ++index) {
     world_.oracle.permit_revocation(client_index_, index, now);
-    connections_[index].forget_link();
+    connections_[index].erase_link();
   }
   host_.schedule(duration, [this] { start_process(); });
 }

@@ -28,6 +28,7 @@ class Frontend::SimulatedConnection final
         client_index_(client_index),
         deliver_to_client_(std::move(deliver_to_client)) {
     peer_address = std::to_string(client_index);
+    if (frontend.world_.parameters.is_on_server_host(client_index)) peer_process_id = client_index;
     access.subtrees[""] = get_access_level();
   }
 
@@ -36,10 +37,31 @@ class Frontend::SimulatedConnection final
     if (access.subtrees[""] != get_access_level()) close_connection();
   }
 
+  void hold_record(std::string_view record) override {
+    if (!hold_start_time_) hold_start_time_ = frontend_.world_.scheduler.get_time();
+    send_record(record);
+  }
+
+  /// As the real transport does at its ticks.
+  void release_output() {
+    constexpr Duration kHeldOutputTimeout = 400ms;
+    if (!hold_start_time_) return;
+    if (frontend_.may_reply_()) {
+      hold_start_time_.reset();
+      frontend_.world_.scheduler.count_event("held_replies", held_records_.size());
+      for (const std::string& record : std::exchange(held_records_, {})) send_record(record);
+    } else if (frontend_.world_.scheduler.get_time() > *hold_start_time_ + kHeldOutputTimeout) {
+      close_connection();
+    }
+  }
+
   void send_record(std::string_view record) override {
+    if (hold_start_time_) return held_records_.push_back(std::string{record});
     record.remove_prefix(kRecordMarkerSize);
-    if (const MessageSummary message = summarize_message(record, true); !message.is_call) {
-      record_reply(message);
+    const MessageSummary message = summarize_message(record, true);
+    if (!message.is_call) record_reply(message);
+    if (message.has_witnessed_entry) {
+      frontend_.world_.on_witnessed_entry(client_index_, frontend_.address_.volume_index);
     }
     trace_record(record, true);
     link_->send(frontend_.host_,
@@ -55,19 +77,30 @@ class Frontend::SimulatedConnection final
     trace_record(record, false);
     ClientActivity& activity = frontend_.activities_[client_index_];
     activity.arrival_time = frontend_.get_serving_time();
+    frontend_.grace_checker_->record_activity(client_index_, activity.arrival_time);
     bool has_open = false;
+    bool asks_for_new_lock = false;
     if (const MessageSummary message = summarize_message(record, false); message.is_call) {
       ++activity.unanswered_call_count;
       const CompoundSummary compound = summarize_compound(record);
       has_open = compound.count_operations(nfs::Op::kOpen) > 0;
-      activity.is_reclaim_complete |= compound.count_operations(nfs::Op::kReclaimComplete) > 0;
+      if (compound.count_operations(nfs::Op::kReclaimComplete) > 0) {
+        activity.is_reclaim_complete |= !has_open;
+        completion_xid_ = message.xid;
+        // Several owners' locks follow their open.
+        frontend_.world_.scheduler.count_event(
+            "reclaims_in_one_compound", compound.count_operations(nfs::Op::kRestoreFh) > 0 ? 1 : 0);
+      }
       if (compound.count_operations(nfs::Op::kPutFh) > 1) record_combined_requests(compound);
-      if (compound.asks_for_new_lock) lock_xids_.insert(message.xid);
+      asks_for_new_lock = compound.asks_for_new_lock;
+      if (asks_for_new_lock) lock_xids_.insert(message.xid);
       if (access.subtrees[""] == AccessLevel::kRead) {
         activity.read_only_call_times[message.xid] = frontend_.world_.scheduler.get_time();
       }
     }
-    frontend_.server_->handle_record(shared_from_this(), record, frontend_.host_.read_clock());
+    const TimePoint now = frontend_.host_.read_clock();
+    frontend_.server_->handle_record(shared_from_this(), record, now);
+    if (asks_for_new_lock) frontend_.grace_checker_->check_lock_request(client_index_, now);
     if (has_open) frontend_.report_open_beside_delegation();
     frontend_.on_activity_();
     frontend_.world_.invite_fault(frontend_.world_.parameters.request_fault_permille);
@@ -140,6 +173,9 @@ class Frontend::SimulatedConnection final
     if (reply.status == nfs::Status::kRoFs) record_read_only_refusal(reply.xid);
     ClientActivity& activity = frontend_.activities_[client_index_];
     --activity.unanswered_call_count;
+    activity.is_reclaim_complete |=
+        reply.xid == completion_xid_ && reply.status == nfs::Status::kOk;
+    frontend_.grace_checker_->record_activity(client_index_, frontend_.get_serving_time());
     if (!reply.renews_lease) return;
     World& world = frontend_.world_;
     const bool has_exited = client_host_.get_process_number() != client_process_number_;
@@ -165,7 +201,10 @@ class Frontend::SimulatedConnection final
   size_t client_index_;
   RecordHandler deliver_to_client_;
   bool is_disconnected_ = false;
-  std::set<uint32_t> lock_xids_;  // Of the unanswered calls that ask for a new lock.
+  std::optional<Time> hold_start_time_;
+  std::vector<std::string> held_records_;
+  std::optional<uint32_t> completion_xid_;  // Of the latest call with a RECLAIM_COMPLETE.
+  std::set<uint32_t> lock_xids_;            // Of the unanswered calls that ask for a new lock.
 };
 
 Frontend::Frontend(World& world, ServerAddress& address, Store& store,
@@ -186,6 +225,17 @@ Frontend::Frontend(World& world, ServerAddress& address, Store& store,
                            .observer = this};
   options.grant_range_delegations = parameters.has_range_delegations;
   options.has_server_wide_grace = parameters.has_server_wide_grace;
+  // The simulated clients open files far less often than those of a close.
+  options.visitor_record_lifetime = 10 * parameters.max_delegation_holdoff;
+  if (parameters.has_host_clients) {
+    if (!address.host_witness) {
+      address.host_memory = std::make_unique<HostWitness::Memory>();
+      address.host_witness = std::make_unique<HostWitness>(*address.host_memory, true);
+    } else if (world.scheduler.draw_percent(20)) {
+      *address.host_memory = {.is_incomplete = true};
+    }
+    options.host_witness = address.host_witness.get();
+  }
 
   options.read_clock = [&host = host_] { return host.read_clock(); };
   options.fill_random = [&scheduler = world.scheduler](std::span<uint8_t> bytes) {
@@ -195,6 +245,7 @@ Frontend::Frontend(World& world, ServerAddress& address, Store& store,
   world.scheduler.count_event("server_starts");
   world.oracle.record_server_start(address.volume_index);
   server_ = std::make_shared<NfsServer>(store, std::move(options), host_.read_clock());
+  grace_checker_ = std::make_unique<GraceChecker>(world, address.volume_index, *server_, store);
   address_.frontend = this;
   run_tick();
 }
@@ -275,6 +326,7 @@ bool Frontend::check_reclaim_progress(size_t client_index) const {
 }
 
 void Frontend::run_tick() {
+  for (const auto& connection : connections_) connection->release_output();
   Scheduler& scheduler = world_.scheduler;
   const Duration tick_gap = get_running_time() - tick_time_;
   tick_time_ += tick_gap;
@@ -288,6 +340,7 @@ void Frontend::run_tick() {
   }
   for (const auto& connection : connections_) connection->check_access_level();
   server_->advance_time(host_.read_clock());
+  grace_checker_->advance_time(get_serving_time());
   on_activity_();
   host_.schedule(scheduler.draw_duration(NfsServer::kTickInterval, NfsServer::kMaxTickGap * 9 / 10),
                  [this, weak_server = std::weak_ptr{server_}] {
@@ -318,6 +371,7 @@ void Frontend::recall_random_file() {
   const FileId file_id =
       kRootFileId + 1 + world_.scheduler.draw_index(world_.parameters.files.size());
   server_->recall_file(file_id, 100ms, host_.read_clock());
+  server_->trim_reclaim_bounds();
   on_activity_();
 }
 

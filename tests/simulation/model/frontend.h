@@ -1,5 +1,6 @@
 #pragma once
 
+#include "simulation/model/grace_checker.h"
 #include "simulation/model/world.h"
 #include "state/nfs_server.h"
 
@@ -18,8 +19,11 @@ class Frontend final : private ServerObserver {
   /// Returns the function through which the client sends records, without their markers.
   RecordHandler accept_connection(const std::shared_ptr<Link>& link, Host& client_host,
                                   size_t client_index, RecordHandler deliver_to_client);
+  [[nodiscard]] Time get_start_time() const { return true_start_time_; }
+  [[nodiscard]] NfsServer& get_server() { return *server_; }
   /// Administrative commands. Without `client_index`, the client is random.
   void revoke_client(std::optional<size_t> client_index);
+  /// Also trims the reclaim bounds, which must be safe at any time.
   void recall_random_file();
 
  private:
@@ -52,6 +56,7 @@ class Frontend final : private ServerObserver {
   Action on_activity_;
   /// Events hold a weak reference, because they can outlive this object.
   std::shared_ptr<NfsServer> server_;
+  std::unique_ptr<GraceChecker> grace_checker_;
   std::vector<std::shared_ptr<SimulatedConnection>> connections_;
   std::vector<ClientActivity> activities_;
   Time tick_time_ = get_running_time();

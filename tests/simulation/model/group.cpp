@@ -48,8 +48,7 @@ class Group final : public Service {
         break;
       case 4:
         trace_fault("cut off from its peers and etcd, but not from clients");
-        for (ReplicaHost& peer : replicas_) block_both_directions(host, peer.get_host(), duration);
-        block_both_directions(host, environment_.etcd_host, duration);
+        isolate_server(host, duration);
         break;
       case 5:
         trace_fault("one-way partition");
@@ -81,6 +80,19 @@ class Group final : public Service {
     for (ReplicaHost& other : replicas_) {
       if (scheduler_.draw_percent(40)) other.save_disk_image();
     }
+  }
+
+  void kill_server(const Host& host, Duration downtime) override {
+    environment_.replicas.at(host.get_name())->end_process(downtime);
+  }
+
+  void isolate_server(Host& host, Duration duration) override {
+    for (ReplicaHost& peer : replicas_) block_both_directions(host, peer.get_host(), duration);
+    block_both_directions(host, environment_.etcd_host, duration);
+  }
+
+  void switch_over() override {
+    for (ReplicaHost& replica : replicas_) replica.switch_over();
   }
 
   void stall_all_disks(Duration duration) override {
@@ -169,7 +181,16 @@ class Group final : public Service {
     const auto primary = std::ranges::find_if(replicas_, &ReplicaHost::is_primary);
     if (primary == replicas_.end() || !std::ranges::all_of(replicas_, is_ready) ||
         environment_.etcd_value->primary != primary->get_host().get_name() ||
+        primary->get_disk_state().durable_position < primary->get_disk_state().tail.position ||
         (has_lost_disk_ && !has_three_equal_copies())) {
+      return false;
+    }
+    // Two images with earlier disk IDs are two lost disks, after which such a group must stop.
+    if (environment_.etcd_value->commits_on_majority &&
+        std::ranges::none_of(replicas_, [&](const ReplicaHost& replica) {
+          return &replica != &*primary && replica.has_image_of_current_disk();
+        })) {
+      scheduler_.count_event("omitted_losses_of_two_disks");
       return false;
     }
     scheduler_.trace("fault: all servers lose power; the standbys return with old disks");

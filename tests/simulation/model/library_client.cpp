@@ -5,6 +5,7 @@
 #include "simulation/model/appender.h"
 #include "simulation/model/application.h"
 #include "simulation/model/clients.h"
+#include "simulation/model/core_host.h"
 #include "simulation/model/mass_closer.h"
 #include "simulation/model/messages.h"
 
@@ -25,10 +26,10 @@ Role select_role(const Parameters& parameters, size_t client_index) {
   }
 }
 
-class LibraryClient final : public ClientHost {
+class LibraryClient final : public CoreHost {
  public:
   LibraryClient(World& world, size_t client_index, bool is_auditor)
-      : ClientHost(world, client_index, world.parameters.get_volume_count()),
+      : CoreHost(world, client_index),
         role_(is_auditor ? Role::kAuditor : select_role(world.parameters, client_index)) {
     const size_t application_count =
         is_auditor ? 1 : 1 + scheduler_.draw_index(role_ == Role::kRandom ? 3 : 2);
@@ -36,9 +37,6 @@ class LibraryClient final : public ClientHost {
       const std::string name = fmt::format("{}.{}", host_.get_name(), holders_.size());
       holders_.push_back({world.oracle.add_holder(name, client_index),
                           world.oracle.add_holder(name + "/data", client_index)});
-    }
-    while (effects_.size() < world.parameters.get_volume_count()) {
-      effects_.emplace_back(*this, effects_.size());
     }
     if (client_index == 0 && world.parameters.has_administrator()) administrator_.emplace(context_);
   }
@@ -57,35 +55,18 @@ class LibraryClient final : public ClientHost {
   }
 
  private:
-  class Effects final : public client::CoreEffects {
-   public:
-    Effects(LibraryClient& client, uint32_t volume_index)
-        : client_(client), volume_index_(volume_index) {}
+  void handle_event(size_t volume_index, const client::Event& event) override {
+    if (event.type == client::EventType::kLocksLost) record_fence(volume_index);
+  }
 
-    void send_record(std::span<const std::byte> record) override {
-      client_.get_connection(volume_index_)
-          .transmit_record({reinterpret_cast<const char*>(record.data()), record.size()});
-    }
+  void record_group_use(uint32_t volume_index) override {
+    used_volumes_[token_].push_back(volume_index);
+  }
 
-    void drop_connection() override {
-      client_.scheduler_.trace("{} drops its connection", client_.host_.get_name());
-      client_.get_connection(volume_index_).reconnect();
-    }
-
-    void report_event(const client::Event& event) override {
-      client_.scheduler_.trace("{} reports event {}", client_.host_.get_name(),
-                               fmt::underlying(event.type));
-      if (event.type == client::EventType::kLocksLost) client_.record_fence(volume_index_);
-    }
-
-    void record_group_use(const std::string& /*server_scope*/) override {
-      client_.used_volumes_[client_.token_].push_back(volume_index_);
-    }
-
-   private:
-    LibraryClient& client_;
-    uint32_t volume_index_;
-  };
+  void record_unbounded_changes() override {
+    scheduler_.count_event("unbounded_changes");
+    unbounded_tokens_.insert(token_);
+  }
 
   void record_fence(size_t volume_index) {
     const TimePoint deadline =
@@ -95,7 +76,7 @@ class LibraryClient final : public ClientHost {
                                is_resend_refused_);
   }
 
-  std::optional<client::DeathProof> prove_death(std::string_view name) {
+  std::optional<client::ProcessExitProof> verify_process_exit(std::string_view name) {
     const auto entry = used_volumes_.lower_bound(std::string{name});
     if (entry == used_volumes_.end() || !entry->first.starts_with(name) || entry->first == token_) {
       return std::nullopt;
@@ -103,8 +84,9 @@ class LibraryClient final : public ClientHost {
     const auto& [token, volume_indexes] = *entry;
     scheduler_.count_event(volume_indexes.size() > 1 ? "death_proofs_in_two_volumes"
                                                      : "death_proofs");
-    return client::DeathProof{token,
-                              volume_indexes.size() > 1 ? volume_indexes : std::vector<uint32_t>{}};
+    return client::ProcessExitProof{
+        token, volume_indexes.size() > 1 ? volume_indexes : std::vector<uint32_t>{},
+        !unbounded_tokens_.contains(token)};
   }
 
   void shut_down_process(Duration duration) override {
@@ -131,7 +113,6 @@ class LibraryClient final : public ClientHost {
 
   void handle_start() override {
     start_cores();
-    timer_time_ = Time::max();
     // Two threads of one owner, as in a program that uses the mount.
     if (holders_.size() >= 2 && scheduler_.draw_percent(30)) {
       applications_.emplace_back(context_, holders_[0], ApplicationOptions{role_, 1, {.last = 1}});
@@ -154,7 +135,7 @@ class LibraryClient final : public ClientHost {
   void start_cores() {
     // A restarted process may be recognizable as the same client, as in standard NFS. Each server
     // then releases its locks by itself, so the library, which has several, never does that.
-    if (token_.empty() || effects_.size() > 1 || scheduler_.draw_percent(50)) {
+    if (token_.empty() || world_.parameters.get_volume_count() > 1 || scheduler_.draw_percent(50)) {
       token_ = fmt::format("{0:016x}{0:016x}", scheduler_.draw_bits());
     }
     used_volumes_[token_].clear();
@@ -165,85 +146,51 @@ class LibraryClient final : public ClientHost {
             role_ == Role::kAuditor || scheduler_.draw_percent(role_ == Role::kRandom ? 90 : 97)};
     if (world_.parameters.features[kDeathProofs]) {
       options.process_secret = scheduler_.draw_bits() | 1;
-      options.prove_death = [this](std::string_view name) { return prove_death(name); };
+      options.verify_process_exit = [this](std::string_view name) {
+        return verify_process_exit(name);
+      };
     }
-    context_.shared_state = options.shared_state = std::make_shared<client::SharedState>(
+    options.shared_state = std::make_shared<client::SharedState>(
         scheduler_.draw_choice<size_t>({12 << 10, 1 << 20, 1 << 20}));
     // The process of a mount has no access of its own to its users' files.
     if (world_.parameters.features[kUsers] && role_ != Role::kAuditor) {
       options.credentials = {.uid = kFirstUserId + kUserCount, .gid = kFirstGroupId + kGroupCount};
     }
-    for (Effects& effects : effects_) {
-      options.group_index = context_.cores.size();
-      options.client_owner =
-          fmt::format("{} {}{}", host_.get_name(), token_, options.group_index == 0 ? "" : ".1");
-      options.failover_timeout =
-          world_.parameters.is_group && options.group_index == 0 ? 1400ms : 0ms;
-      context_.cores.push_back(std::make_unique<client::ClientCore>(options, effects));
-    }
+    create_cores(std::move(options), token_);
   }
 
   void handle_kill() override {
-    context_.cores.clear();
+    destroy_cores();
     applications_.clear();
     appender_.reset();
     mass_closer_.reset();
-    context_.shared_state.reset();
     context_.is_shutting_down = false;
-    status_.lock_call_count = 0;
-  }
-
-  void handle_connect(size_t volume_index) override {
-    context_.cores[volume_index]->handle_connect(host_.read_clock());
-    finish_core_call();
-  }
-
-  void handle_disconnect(size_t volume_index) override {
-    context_.cores[volume_index]->handle_disconnect(host_.read_clock());
-    finish_core_call();
   }
 
   void handle_record(size_t volume_index, std::string_view record) override {
-    client::ClientCore& core = *context_.cores[volume_index];
-    is_resend_refused_ =
-        !core.is_ready() && summarize_message(record, true).status == nfs::Status::kRoFs;
-    core.handle_record(std::as_bytes(std::span{record}), host_.read_clock());
+    is_resend_refused_ = !context_.cores[volume_index]->is_ready() &&
+                         summarize_message(record, true).status == nfs::Status::kRoFs;
+    CoreHost::handle_record(volume_index, record);
     is_resend_refused_ = false;
-    finish_core_call();
   }
 
-  void finish_core_call() {
+  void finish_core_call() override {
     for (Application& application : applications_) application.observe_files();
-    TimePoint deadline = TimePoint::max();
-    for (const auto& core : context_.cores)
-      deadline = std::min(deadline, core->get_next_deadline());
-    if (deadline == TimePoint::max()) return;
-    const Time time = std::max(host_.convert_to_true_time(deadline), scheduler_.get_time());
-    if (time >= timer_time_) return;
-    timer_time_ = time;
-    host_.schedule(time - scheduler_.get_time() + scheduler_.draw_skewed_duration(2ms),
-                   [this, time] {
-                     if (time != timer_time_) return;
-                     timer_time_ = Time::max();
-                     for (const auto& core : context_.cores) core->handle_timer(host_.read_clock());
-                     finish_core_call();
-                   });
+    CoreHost::finish_core_call();
   }
 
   Role role_;
   std::string token_;  // The instance token of the latest process.
   /// By instance token: what the instance file of that process would list.
   std::map<std::string, std::vector<uint32_t>> used_volumes_;
+  std::set<std::string> unbounded_tokens_;
   bool is_resend_refused_ = false;  // By the reply that a core is handling.
   std::vector<ApplicationHolders> holders_;
-  std::deque<Effects> effects_;
   std::list<Application> applications_;
   std::optional<Administrator> administrator_;
   Holder& journal_holder_ = world_.oracle.add_holder(host_.get_name() + "/journal", client_index_);
   std::optional<Appender> appender_;
   std::optional<MassCloser> mass_closer_;
-  ProcessContext context_{world_, host_, status_, {}, [this] { finish_core_call(); }};
-  Time timer_time_ = Time::max();
 };
 
 }  // namespace

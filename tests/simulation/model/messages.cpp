@@ -8,6 +8,7 @@
 #include "wire/handoff_types.h"
 #include "wire/prefetch_types.h"
 #include "wire/process_types.h"
+#include "wire/witness_types.h"
 
 namespace rangefs::simulation {
 namespace {
@@ -62,6 +63,7 @@ std::optional<std::string> describe_operation(Op operation, XdrReader& reader) {
     case Op::kFenceDead: return skip(FenceDeadArgs{}, "FENCE_DEAD");
     case Op::kListDisconnected: return "LIST_DISCONNECTED";
     case Op::kRegisterProcess: return skip(RegisterProcessArgs{}, "REGISTER_PROCESS");
+    case Op::kResumeSession: return skip(ResumeSessionArgs{}, "RESUME_SESSION");
     case Op::kSetAttr: return skip(SetAttrArgs{}, "SETATTR");
     case Op::kClose: return skip(CloseArgs{}, "CLOSE");
     case Op::kCommit: return skip(CommitArgs{}, "COMMIT");
@@ -71,6 +73,7 @@ std::optional<std::string> describe_operation(Op operation, XdrReader& reader) {
     case Op::kCancelCall: return skip(CancelCallArgs{}, "CANCEL_CALL");
     case Op::kSetCallAge: return skip(SetCallAgeArgs{}, "SET_CALL_AGE");
     case Op::kCheckEpoch: return skip(CheckEpochArgs{}, "CHECK_EPOCH");
+    case Op::kReportWitnessed: return skip(ReportWitnessedArgs{}, "REPORT_WITNESSED");
     case Op::kFindCall: return skip(FindCallArgs{}, "FIND_CALL");
     case Op::kFreeStateid: return skip(FreeStateidArgs{}, "FREE_STATEID");
     case Op::kGetAttr: return skip(GetAttrArgs{}, "GETATTR");
@@ -84,6 +87,8 @@ std::optional<std::string> describe_operation(Op operation, XdrReader& reader) {
     case Op::kLockT: return skip(LockTArgs{}, "LOCKT");
     case Op::kPutFh: return skip(PutFhArgs{}, "PUTFH");
     case Op::kPutRootFh: return "PUTROOTFH";
+    case Op::kRestoreFh: return "RESTOREFH";
+    case Op::kSaveFh: return "SAVEFH";
     case Op::kReclaimComplete: return skip(ReclaimCompleteArgs{}, "RECLAIM_COMPLETE");
     case Op::kSetDeadline: return skip(SetDeadlineArgs{}, "SET_DEADLINE");
     case Op::kExtensions: return skip(ExtensionsArgs{}, "EXTENSIONS");
@@ -106,14 +111,19 @@ MessageSummary summarize_message(std::string_view record, bool is_from_server) {
     reader.read_value<ReplyHeader>();
     summary.status = reader.read_value<CompoundReplyHeader>().status;
     const auto result = reader.read_value<ResultHeader>();
-    summary.renews_lease =
-        reader.is_valid() && result.status == Status::kOk && result.op == Op::kSequence;
+    summary.renews_lease = reader.is_valid() && result.status == Status::kOk &&
+                           (result.op == Op::kSequence || result.op == Op::kResumeSession);
   } else if (is_from_server) {
     reader.read_value<CallHeader>();
     reader.read_value<CallbackHeader>();
     reader.read_value<CallbackOp>();
     summary.referring_calls = reader.read_value<CallbackSequenceArgs>().referring_calls;
-    const auto op = reader.read_value<CallbackOp>();
+    auto op = reader.read_value<CallbackOp>();
+    if (op == CallbackOp::kWitness) {
+      summary.has_witnessed_entry = true;
+      reader.read_value<CallbackWitnessArgs>();
+      op = reader.read_value<CallbackOp>();
+    }
     if (op == CallbackOp::kHandOver) reader.read_value<std::string_view>();
     if (op == CallbackOp::kRecall || op == CallbackOp::kHandOver) {
       summary.recalled_state = view_bytes(reader.read_value<Stateid>().other);
@@ -126,7 +136,8 @@ std::string describe_message(std::string_view record, bool is_from_server) {
   const MessageSummary summary = summarize_message(record, is_from_server);
   std::string text = fmt::format("xid {:x}", summary.xid);
   if (summary.is_call && is_from_server) {
-    return fmt::format("{} {}{}", text, summary.recalled_state.empty() ? "callback" : "CB_RECALL",
+    return fmt::format("{} {}{}{}", text, summary.has_witnessed_entry ? "CB_WITNESS " : "",
+                       summary.recalled_state.empty() ? "callback" : "CB_RECALL",
                        summary.referring_calls.empty() ? "" : " with referring call");
   }
   if (!summary.is_call) {

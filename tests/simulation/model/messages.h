@@ -14,6 +14,7 @@ struct MessageSummary {
   uint32_t xid = 0;
   bool is_call = false;
   nfs::Status status = nfs::Status::kOk;  ///< Of a reply.
+  bool has_witnessed_entry = false;       ///< Of a callback.
   bool renews_lease = false;              ///< A reply that starts with a successful SEQUENCE.
   std::string recalled_state;             ///< The `other` field of the stateid in a CB_RECALL.
   std::vector<nfs::ReferringCallList> referring_calls;

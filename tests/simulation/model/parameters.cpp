@@ -59,6 +59,7 @@ Parameters draw_parameters(Scheduler& scheduler, bool is_group, FeatureSet allow
       .opens_data_files_briefly = scheduler.draw_percent(40),
       .has_range_delegations = scheduler.draw_percent(90),
       .has_server_wide_grace = scheduler.draw_percent(5),
+      .commits_on_all = is_group && scheduler.draw_percent(20),
       .is_group = is_group};
   if (parameters.sharing != Sharing::kUniform) {
     parameters.ledger_count = 1 + scheduler.draw_index(2);

@@ -76,13 +76,20 @@ struct Parameters {
   bool opens_data_files_briefly = false;
   bool has_range_delegations = true;
   bool has_server_wide_grace = false;
-  bool is_group = false;  ///< Volume 0 has three replicas.
+  bool commits_on_all = false;    ///< See GroupMemberOptions.
+  bool is_group = false;          ///< Volume 0 has three replicas.
+  bool has_host_clients = false;  ///< See `is_on_server_host`.
   FeatureSet features;
   std::vector<FileLayout> files;
 
   /// The library clients, then one client without a lease deadline, then the auditor.
   [[nodiscard]] size_t get_client_count() const { return library_client_count + 2; }
   [[nodiscard]] size_t get_volume_count() const { return features[kSecondVolume] ? 2 : 1; }
+  /// Such a client uses the HostWitness. For it, a server's power loss stands for the end of the
+  /// process before a write of the log.
+  [[nodiscard]] bool is_on_server_host(size_t client_index) const {
+    return has_host_clients && client_index % 2 == 1;
+  }
   /// Precondition: `features[kAppends]`.
   [[nodiscard]] size_t get_journal_index() const { return files.size() - 1; }
   /// If true, a visitor has the file open for one transaction, so that most visits are handoffs.

@@ -18,16 +18,37 @@ ReplicaHost::ReplicaHost(World& world, GroupEnvironment& group, const std::strin
 
 void ReplicaHost::start_process() {
   GroupMemberOptions options{.name = host_.get_name(), .process_id = scheduler_.draw_bits() | 1};
+  options.commits_on_all = world_.parameters.commits_on_all;
+  options.timing.lease = GroupTiming::get_default_lease(options.commits_on_all);
   for (const auto& [name, replica] : group_.replicas) options.members.push_back(name);
   member_.emplace(std::move(options), host_.read_clock());
-  reopen_store();
+  RANGEFS_CHECK(reopen_store());
   run_timer();
 }
 
+void ReplicaHost::send_exit_notices() {
+  const std::optional<ExitNotice> notice = std::exchange(exit_notice_, std::nullopt);
+  if (!notice) return;
+  for (const auto& entry : group_.replicas) {
+    ReplicaHost& peer = *entry.second;
+    if (&peer == this || scheduler_.draw_percent(40)) continue;
+    const bool is_delayed = !world_.is_stopping && scheduler_.draw_percent(30);
+    host_.send_datagram(peer.host_, is_delayed ? scheduler_.draw_skewed_duration(3s) : Duration{},
+                        [&peer, notice] {
+                          if (!peer.member_) return;
+                          peer.scheduler_.count_event("exit_notices");
+                          peer.member_->receive_exit_notice(*notice, peer.host_.read_clock());
+                          peer.advance_member();
+                        });
+  }
+}
+
 void ReplicaHost::end_process(Duration downtime) {
+  send_exit_notices();
   frontend_.reset();
   streams_.clear();
-  installer_.reset();
+  receiver_.reset();
+  state_during_snapshot_.reset();
   primary_link_.reset();
   is_following_log_ = is_stepping_down_ = false;
   member_.reset();
@@ -67,15 +88,43 @@ bool ReplicaHost::restore_disk_image() {
   return true;
 }
 
-void ReplicaHost::reopen_store() {
+IoResult<> ReplicaHost::reopen_store() {
+  state_during_snapshot_.reset();
   const auto result = store_.open_store(StoreRole::kStandby);
   if (!result && result.error().kind != IoErrorKind::kIncompleteSnapshot) {
     scheduler_.report_violation("data: the store does not open: {}", result.error().message);
   }
+  return {};
+}
+
+IoResult<bool> ReplicaHost::rewind_log(LogPosition position) {
+  store_.close_store();
+  const bool is_rewound =
+      rewind_store(*store_.get_disk(), position, store_.make_options(StoreRole::kStandby))
+          .has_value();
+  scheduler_.trace("{} rewinds to position {}{}", host_.get_name(), position,
+                   is_rewound ? "" : " and fails");
+  scheduler_.count_event(is_rewound ? "rewinds" : "failed_rewinds");
+  world_.invite_fault(200);
+  return reopen_store().map([&] { return is_rewound; });
+}
+
+IoResult<std::unique_ptr<SnapshotInstaller>> ReplicaHost::create_installer(
+    bool /*needs_full_copy*/) {
+  state_during_snapshot_ = get_disk_state();
+  state_during_snapshot_->is_ready = false;
+  store_.close_store();
+  return SnapshotInstaller::create(store_.get_disk(), store_.make_options(StoreRole::kStandby));
+}
+
+IoResult<> ReplicaHost::discard_identity() {
+  disk_id_ = scheduler_.draw_bits();
+  if (state_during_snapshot_) state_during_snapshot_ = {.is_ready = true, .disk_id = disk_id_};
+  return {};
 }
 
 DiskState ReplicaHost::get_disk_state() const {
-  if (installer_) return state_before_snapshot_;
+  if (state_during_snapshot_) return *state_during_snapshot_;
   DiskState state{.is_ready = true, .disk_id = disk_id_};
   if (const LogStore* store = store_.get_store()) {
     state.store_id = view_bytes(store->get_store_id());
@@ -87,7 +136,6 @@ DiskState ReplicaHost::get_disk_state() const {
 }
 
 void ReplicaHost::run_timer() {
-  if (scheduler_.draw_percent(15)) acknowledged_position_ = 0;  // The answer to a keepalive.
   advance_member();
   if (role_.kind == Role::Kind::kStandby && !primary_link_) connect_to_primary();
   host_.schedule(scheduler_.draw_duration(20ms, 50ms), [this] { run_timer(); });
@@ -118,29 +166,35 @@ void ReplicaHost::advance_member() {
   if (!member_->is_established() || is_stepping_down_) return;
   LogStore& store = *store_.get_store();
   const LogPosition durable_position = store.get_durable_position();
-  store.set_replicated_position(member_->get_commit_position());
+  const CommitPositions positions = member_->get_commit_positions();
+  store.set_commit_positions(positions.with_local_disk, positions.without_local_disk);
   if (store.get_durable_position() != durable_position) store_.wake_tasks();
-  check_in_sync_replicas();
+  check_quorum();
   if (frontend_) return;
+  exit_notice_ = {role_.epoch, member_->get_state()->primary_process_id};
   frontend_ = std::make_unique<Frontend>(
       world_, address_, store, [this] { return check_may_reply(); },
       [this] { store_.wake_tasks(); });
 }
 
-// Any replica that etcd lists may become primary, whether or not this one knows of the listing.
-void ReplicaHost::check_in_sync_replicas() {
+// An election follows etcd's value, whether or not this member knows it.
+void ReplicaHost::check_quorum() {
+  const GroupState& state = *group_.etcd_value;
   const LogPosition commit_position = store_.get_store()->get_durable_position();
-  if (group_.etcd_value->epoch != role_.epoch || get_epoch(commit_position) != role_.epoch) return;
-  for (const Replica& replica : group_.etcd_value->in_sync) {
+  if (state.epoch != role_.epoch || get_epoch(commit_position) != role_.epoch) return;
+  if (commit_position > store_.get_store()->get_local_durable_position()) {
+    scheduler_.count_event("commits_without_local_disk");
+  }
+  const size_t copy_count = std::ranges::count_if(state.in_sync, [&](const Replica& replica) {
     const ReplicaHost& peer = *group_.replicas.at(replica.name);
     const LogStore* store = peer.store_.get_store();
-    if (store == nullptr || peer.disk_id_ != replica.disk_id ||
-        peer.disk_id_ == peer.restored_disk_id_ ||
-        store->get_local_durable_position() >= commit_position) {
-      continue;
-    }
-    scheduler_.report_violation("data: {} is in sync, but lacks committed position {}",
-                                replica.name, commit_position);
+    return store == nullptr || peer.disk_id_ != replica.disk_id ||
+           peer.disk_id_ == peer.restored_disk_id_ ||
+           store->get_local_durable_position() >= commit_position;
+  });
+  if (copy_count < state.get_quorum_size()) {
+    scheduler_.report_violation("data: only {} of {} voters have committed position {}", copy_count,
+                                state.in_sync.size(), commit_position);
   }
 }
 
@@ -191,13 +245,13 @@ void ReplicaHost::change_role(const Role& role) {
     frontend_.reset();
     while (!streams_.empty()) close_stream(streams_.begin()->first);
     is_stepping_down_ = false;
-    reopen_store();
+    RANGEFS_CHECK(reopen_store());
   }
   close_primary_link();
+  receiver_.emplace(static_cast<ReplicaStorage&>(*this));
   role_ = role;
   if (!is_primary()) return;
   LogStore& store = *store_.get_store();
-  store.set_batch_listener([](const LogBatch&) {});
   if (const auto result = store.promote(role.epoch); !result) {
     scheduler_.report_violation("failover: promotion failed: {}", result.error().message);
   }
@@ -221,34 +275,32 @@ void ReplicaHost::switch_over() {
 }
 
 void ReplicaHost::accept_stream(const std::shared_ptr<Link>& link, ReplicaHost& standby,
-                                Epoch epoch, std::optional<LogCursor> cursor, bool can_rewind) {
+                                Epoch epoch) {
   if (!is_primary() || epoch != role_.epoch) return link->close(host_);
   const std::string& name = standby.host_.get_name();
   close_stream(name);
   link->set_close_handler(host_, [this, name] { close_stream(name); });
-  const bool is_empty = !cursor;
-  if (cursor) {
-    if (const auto batch = store_.get_store()->read_batch(*cursor); !batch) {
-      scheduler_.trace("{} cannot follow from position {}: {}", name, cursor->position,
-                       batch.error().message);
-      const auto fork = store_.get_store()->find_fork_position(cursor->position);
-      if (fork && can_rewind) {
-        link->send(host_, [&standby, fork] { standby.rewind_log(*fork); });
-        return link->close(host_);
-      }
-      cursor.reset();
-    }
+  streams_.emplace(name, Stream{link, &standby, {*store_.get_store(), GroupTiming{}}});
+}
+
+void ReplicaHost::answer_request(const Replica& replica, const LogRequest& request) {
+  Stream& stream = streams_.at(replica.name);
+  ReplicaHost* standby = stream.standby;
+  const LogStreamSender::Answer answer = stream.sender.answer_request(request);
+  if (answer.kind == LogStreamSender::Answer::Kind::kStream) {
+    stream.is_streaming = true;
+    return advance_member();
   }
-  streams_[name] = {.link = link, .standby = &standby, .cursor = cursor};
-  if (cursor) {
-    link->send(host_, [&standby] { standby.receive_batch({}, 0); });
-  } else {
-    member_->record_stream_failure(epoch, name);
-    if (!is_empty && !member_->may_overwrite({name, standby.disk_id_})) {
-      return close_stream(name);
-    }
-    link->send(host_, [&standby] { standby.request_snapshot(); });
+  scheduler_.trace("{} cannot follow from position {}", replica.name, request.cursor.position);
+  if (answer.kind == LogStreamSender::Answer::Kind::kRewind) {
+    return stream.link->send(host_, [standby, position = answer.fork_position] {
+      RANGEFS_CHECK(standby->receiver_->receive_rewind(position));
+      standby->request_log();
+    });
   }
+  member_->record_stream_failure(role_.epoch, replica.name);
+  if (!member_->may_overwrite(replica)) return close_stream(replica.name);
+  stream.link->send(host_, [standby] { standby->request_snapshot(); });
 }
 
 void ReplicaHost::start_snapshot(const std::string& name, const std::string& manifest) {
@@ -268,17 +320,14 @@ bool ReplicaHost::send_stream_data(Stream& stream) {
     if (chunk->empty()) return false;
     stream.link->send(host_, [standby, chunk] { standby->receive_snapshot_chunk(*chunk); });
   }
-  while (stream.cursor) {
-    const auto batch = store_.get_store()->read_batch(*stream.cursor);
-    const LogPosition commit_position =
-        std::min(member_->get_commit_position(), store_.get_store()->get_local_durable_position());
+  while (stream.is_streaming) {
+    const auto batch =
+        stream.sender.take_batch(member_->get_commit_positions(), host_.read_clock());
     if (!batch) return false;
-    // An empty batch stands for the next keepalive.
-    if (batch->bytes.empty() && commit_position == stream.sent_commit_position) break;
-    stream.cursor = batch->last;
-    stream.sent_commit_position = commit_position;
-    stream.link->send(host_, [standby, bytes = std::string{batch->bytes}, commit_position] {
-      standby->receive_batch(bytes, commit_position);
+    if (!*batch) break;
+    stream.link->send(host_, [standby, bytes = std::string{(*batch)->bytes},
+                              commit_position = (*batch)->commit_position] {
+      standby->receive_batch({commit_position, bytes});
     });
   }
   return true;
@@ -297,12 +346,10 @@ void ReplicaHost::connect_to_primary() {
   if (!primary.is_running()) return;
   const auto link = primary_link_ = Link::create(host_, primary.host_);
   link->set_close_handler(host_, [this] { close_primary_link(); });
-  std::optional<LogCursor> cursor;
-  if (!get_disk_state().is_empty()) cursor = store_.get_store()->get_last_cursor();
-  link->send(host_, [this, &primary, weak_link = std::weak_ptr{link}, epoch = role_.epoch, cursor,
-                     can_rewind = !std::exchange(has_rewind_failed_, false)] {
-    primary.accept_stream(weak_link.lock(), *this, epoch, cursor, can_rewind);
+  link->send(host_, [this, &primary, weak_link = std::weak_ptr{link}, epoch = role_.epoch] {
+    primary.accept_stream(weak_link.lock(), *this, epoch);
   });
+  request_log();
 }
 
 void ReplicaHost::close_primary_link() {
@@ -310,27 +357,30 @@ void ReplicaHost::close_primary_link() {
   primary_link_.reset();
   is_following_log_ = false;
   acknowledged_position_ = 0;
-  if (std::exchange(installer_, nullptr)) reopen_store();
+  if (receiver_) RANGEFS_CHECK(receiver_->end_snapshot(UINT64_MAX));
+}
+
+void ReplicaHost::request_log() {
+  const std::optional<LogRequest> request = receiver_->make_request();
+  if (!request) return request_snapshot();
+  primary_link_->send(host_, [primary = group_.replicas.at(role_.primary),
+                              replica = Replica{host_.get_name(), disk_id_},
+                              request = *request] { primary->answer_request(replica, request); });
 }
 
 void ReplicaHost::request_snapshot() {
-  state_before_snapshot_ = get_disk_state();
-  state_before_snapshot_.is_ready = false;
-  store_.close_store();
-  installer_ =
-      SnapshotInstaller::create(store_.get_disk(), store_.make_options(StoreRole::kStandby))
-          .value();
-  primary_link_->send(
-      host_, [primary = group_.replicas.at(role_.primary), name = host_.get_name(),
-              manifest = installer_->get_manifest()] { primary->start_snapshot(name, manifest); });
+  const TimePoint now = host_.read_clock();
+  if (member_->find_reachable_peer(role_.primary, now) == nullptr) return close_primary_link();
+  const bool keeps_store = member_->must_keep_store(now);
+  if (keeps_store) scheduler_.count_event("snapshots_beside_a_store");
+  primary_link_->send(host_, [primary = group_.replicas.at(role_.primary), name = host_.get_name(),
+                              manifest = receiver_->begin_snapshot(keeps_store).value()] {
+    primary->start_snapshot(name, manifest);
+  });
 }
 
 void ReplicaHost::receive_snapshot_chunk(const std::string& chunk) {
-  if (!state_before_snapshot_.is_ready) {
-    disk_id_ = scheduler_.draw_bits();
-    state_before_snapshot_ = {.is_ready = true, .disk_id = disk_id_};
-  }
-  const auto is_complete = installer_->install_chunk(chunk);
+  const auto is_complete = receiver_->receive_snapshot_chunk(chunk);
   if (!is_complete) {
     scheduler_.report_violation("data: a snapshot is invalid: {}", is_complete.error().message);
   } else if (*is_complete) {
@@ -340,21 +390,10 @@ void ReplicaHost::receive_snapshot_chunk(const std::string& chunk) {
   }
 }
 
-void ReplicaHost::rewind_log(LogPosition position) {
-  store_.close_store();
-  has_rewind_failed_ =
-      !rewind_store(*store_.get_disk(), position, store_.make_options(StoreRole::kStandby));
-  scheduler_.trace("{} rewinds to position {}{}", host_.get_name(), position,
-                   has_rewind_failed_ ? " and fails" : "");
-  scheduler_.count_event(has_rewind_failed_ ? "failed_rewinds" : "rewinds");
-  reopen_store();
-  world_.invite_fault(200);
-}
-
-void ReplicaHost::receive_batch(const std::string& bytes, LogPosition commit_position) {
+void ReplicaHost::receive_batch(const StreamBatch& batch) {
   is_following_log_ = true;
-  if (!bytes.empty() && !store_.get_store()->append_batch(bytes)) return close_primary_link();
-  store_.get_store()->set_replicated_position(commit_position);
+  if (!receiver_->receive_batch(batch)) return close_primary_link();
+  if (batch.bytes.empty()) acknowledged_position_ = 0;  // A keepalive gets an answer.
   store_.wake_tasks();
   acknowledge_durable_position();
 }

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "replication/core/group_member.h"
+#include "replication/core/log_stream_receiver.h"
+#include "replication/core/log_stream_sender.h"
 #include "simulation/model/frontend.h"
 #include "simulation/model/stepped_store.h"
 
@@ -16,9 +17,9 @@ struct GroupEnvironment {
   Epoch last_serving_epoch = 0;
 };
 
-/// One member of a group: the production GroupMember, LogStore and NfsServer, joined by a driver
-/// that does with events what the production driver does with threads and sockets.
-class ReplicaHost {
+/// One member of a group: the production GroupMember, log stream, LogStore and NfsServer, joined by
+/// a driver that does with events what the production driver does with threads and sockets.
+class ReplicaHost final : private ReplicaStorage {
  public:
   ReplicaHost(World& world, GroupEnvironment& group, const std::string& name);
 
@@ -34,6 +35,10 @@ class ReplicaHost {
   /// Copies the store of a standby.
   void save_disk_image();
   [[nodiscard]] bool has_disk_image() const { return disk_image_ != nullptr; }
+  /// False if the image precedes a snapshot that gave the disk a new ID.
+  [[nodiscard]] bool has_image_of_current_disk() const {
+    return has_disk_image() && disk_image_id_ == disk_id_;
+  }
 
   [[nodiscard]] bool is_running() const { return member_.has_value(); }
   [[nodiscard]] bool is_primary() const { return role_.kind == Role::Kind::kPrimary; }
@@ -46,23 +51,33 @@ class ReplicaHost {
   struct Stream {
     std::shared_ptr<Link> link;
     ReplicaHost* standby = nullptr;
-    std::optional<LogCursor> cursor;
+    LogStreamSender sender;
+    bool is_streaming = false;
     std::unique_ptr<SnapshotReader> snapshot;
-    LogPosition sent_commit_position = 0;
   };
 
+  /// As the exit notifier does, unless the whole machine has failed.
+  void send_exit_notices();
   void run_timer();
   void advance_member();
   void request_etcd(const EtcdRequest& request);
   void change_role(const Role& role);
-  void reopen_store();
 
-  void check_in_sync_replicas();
+  // ReplicaStorage.
+  [[nodiscard]] DiskState get_state() const override { return get_disk_state(); }
+  [[nodiscard]] LogStore* get_store() override { return store_.get_store(); }
+  IoResult<> reopen_store() override;
+  IoResult<bool> rewind_log(LogPosition position) override;
+  IoResult<std::unique_ptr<SnapshotInstaller>> create_installer(bool needs_full_copy) override;
+  IoResult<> discard_identity() override;
+  void set_lacks_snapshot_space(bool /*lacks_space*/) override {}
+
+  void check_quorum();
   [[nodiscard]] bool check_may_reply();
 
   // The primary's side of a stream.
-  void accept_stream(const std::shared_ptr<Link>& link, ReplicaHost& standby, Epoch epoch,
-                     std::optional<LogCursor> cursor, bool can_rewind);
+  void accept_stream(const std::shared_ptr<Link>& link, ReplicaHost& standby, Epoch epoch);
+  void answer_request(const Replica& replica, const LogRequest& request);
   void start_snapshot(const std::string& name, const std::string& manifest);
   /// Returns false if the stream cannot continue.
   bool send_stream_data(Stream& stream);
@@ -71,12 +86,13 @@ class ReplicaHost {
   // The standby's side.
   void connect_to_primary();
   void close_primary_link();
+  void request_log();
   void request_snapshot();
   void receive_snapshot_chunk(const std::string& chunk);
-  void rewind_log(LogPosition position);
-  void receive_batch(const std::string& bytes, LogPosition commit_position);
+  void receive_batch(const StreamBatch& batch);
   void acknowledge_durable_position();
 
+  std::optional<ExitNotice> exit_notice_;  ///< Once this process has served.
   World& world_;
   Scheduler& scheduler_;
   GroupEnvironment& group_;
@@ -97,10 +113,9 @@ class ReplicaHost {
 
   std::shared_ptr<Link> primary_link_;
   bool is_following_log_ = false;
-  bool has_rewind_failed_ = false;
   LogPosition acknowledged_position_ = 0;
-  std::unique_ptr<SnapshotInstaller> installer_;
-  DiskState state_before_snapshot_;
+  std::optional<LogStreamReceiver> receiver_;
+  std::optional<DiskState> state_during_snapshot_;
 };
 
 }  // namespace rangefs::simulation

@@ -24,7 +24,13 @@ class Schedule {
                           });
     };
     world_.on_open_beside_delegation = [this](size_t volume_index) {
-      if (are_faults_enabled_ && scheduler_.draw_percent(1)) lose_recovery_entry(volume_index);
+      if (are_faults_enabled_ &&
+          scheduler_.draw_percent(world_.parameters.has_host_clients ? 10 : 1))
+        lose_recovery_entry(volume_index);
+    };
+    world_.on_witnessed_entry = [this](size_t client_index, size_t volume_index) {
+      if (!are_faults_enabled_ || !scheduler_.draw_percent(40)) return;
+      scheduler_.schedule({}, [=, this] { lose_witnessed_entry(client_index, volume_index); });
     };
     world_.oracle.on_uncommitted_handoff = [this](size_t client_index, size_t volume_index) {
       if (scheduler_.draw_index(1000) >= 3 * world_.parameters.request_fault_permille) return;
@@ -73,13 +79,10 @@ class Schedule {
     scheduler_.run_until(scheduler_.get_time() + duration, [] { return false; });
   }
 
-  /// Adds upper bounds for an election, and for a grace period and the reclaims, to `duration`.
   void record_server_fault(Duration duration) {
     const Time end = scheduler_.get_time() + duration;
     fault_end_ = std::max(fault_end_, end);
-    world_.server_outage_end =
-        std::max(world_.server_outage_end, end + (world_.parameters.is_group ? 6s : 0s));
-    world_.server_fault_end = world_.server_outage_end + lease_ + 2s;
+    world_.record_server_fault(end);
   }
 
   void wait_for_clients() {
@@ -117,10 +120,13 @@ class Schedule {
 
   /// Keeps the log from becoming durable until a power loss. A second one may follow in the grace
   /// period, which one client may miss.
-  void lose_recovery_entry(size_t volume_index) {
+  /// Returns the time until the first power loss.
+  Duration lose_recovery_entry(size_t volume_index) {
     Service& service = *services_[volume_index];
     const Duration downtime = scheduler_.draw_skewed_duration(300ms);
-    Duration delay = scheduler_.draw_duration({}, 8 * world_.parameters.max_latency + 100ms);
+    const Duration first_delay =
+        scheduler_.draw_duration({}, 8 * world_.parameters.max_latency + 100ms);
+    Duration delay = first_delay;
     service.stall_all_disks(delay + 1ms);
     if (scheduler_.draw_percent(50)) world_.invite_fault(1000);
     for (size_t count = 1 + scheduler_.draw_index(2); count > 0; --count) {
@@ -128,6 +134,19 @@ class Schedule {
       scheduler_.schedule(delay, [&service, downtime] { service.cut_all_power(downtime); });
       delay += downtime + scheduler_.draw_duration({}, 1s);
     }
+    return first_delay;
+  }
+
+  /// Also delays one client's return, or ends the witness, so that any order of reclaims occurs.
+  void lose_witnessed_entry(size_t witness_index, size_t volume_index) {
+    const Duration delay = lose_recovery_entry(volume_index);
+    if (scheduler_.draw_percent(30)) return clients_[witness_index]->end_process_after(delay);
+    const Duration duration = scheduler_.draw_duration({}, lease_ / 2);
+    fault_end_ = std::max(fault_end_, scheduler_.get_time() + delay + duration);
+    scheduler_.schedule(delay, [=, this] {
+      const size_t index = scheduler_.draw_index(world_.parameters.library_client_count);
+      clients_[index]->block_volume(volume_index, duration);
+    });
   }
 
   /// Makes the lock that guards a write to `volume_index` end while the client still writes.
@@ -201,7 +220,9 @@ class Schedule {
 ScheduleResult run_schedule(const ScheduleOptions& options) {
   spdlog::set_level(options.is_tracing ? spdlog::level::info : spdlog::level::off);
   Scheduler scheduler{options.seed, options.is_tracing};
-  Schedule{scheduler, draw_parameters(scheduler, options.is_group, options.allowed_features)}.run();
+  Parameters parameters = draw_parameters(scheduler, options.is_group, options.allowed_features);
+  parameters.has_host_clients = !options.is_group && options.seed % 4 == 3;
+  Schedule{scheduler, parameters}.run();
   scheduler.count_event("simulated_milliseconds", scheduler.get_time() / 1ms);
   return {scheduler.get_violation(), scheduler.get_counters()};
 }

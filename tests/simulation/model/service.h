@@ -12,6 +12,10 @@ class Service {
   virtual ~Service() = default;
   /// Injects one random fault, whose cause ends after `duration`.
   virtual void inject_fault(Duration duration) = 0;
+  virtual void kill_server(const Host& host, Duration downtime) = 0;
+  /// These two do nothing on a single server. The first cuts `host` off from its peers and etcd.
+  virtual void isolate_server(Host& /*host*/, Duration /*duration*/) {}
+  virtual void switch_over() {}
   virtual void stall_all_disks(Duration duration) = 0;
   /// Cuts the power of every server for `duration`.
   virtual void cut_all_power(Duration duration) = 0;

@@ -46,6 +46,8 @@ class SingleServer final : public Service {
     }
   }
 
+  void kill_server(const Host& /*host*/, Duration downtime) override { end_process(downtime); }
+
   void stall_all_disks(Duration duration) override { store_.stall_disk(duration); }
 
   void cut_all_power(Duration duration) override {

@@ -36,15 +36,20 @@ struct BenchmarkFile {
 class CoreFixture {
  public:
   explicit CoreFixture(int client_count) : clients_(client_count) {
+    start_server();
+    for (BenchmarkClient& client : clients_) establish_session(client);
+    for (int index = 0; index < client_count * kFilesPerClient; ++index) open_file(index);
+  }
+
+  void start_server() {
     const auto fill_random = [this](std::span<uint8_t> bytes) {
       for (uint8_t& byte : bytes) byte = random_();
     };
     server_.emplace(*store_,
                     NfsServerOptions{.grant_delegations = false, .fill_random = fill_random},
                     TimePoint{});
-    for (BenchmarkClient& client : clients_) establish_session(client);
-    for (int index = 0; index < client_count * kFilesPerClient; ++index) open_file(index);
   }
+  void stop_server() { server_.reset(); }
 
   void lock_and_unlock_random_file() {
     const size_t index = random_() % files_.size();
@@ -177,6 +182,18 @@ void measure_open_and_close(benchmark::State& state) {
   while (state.KeepRunning()) fixture.open_and_close_random_file();
 }
 BENCHMARK(measure_open_and_close)->Arg(2)->Arg(3000)->Iterations(100'000);
+
+/// Loads the recovery records, as a new primary does before its first reply.
+void measure_start(benchmark::State& state) {
+  CoreFixture fixture{static_cast<int>(state.range(0))};
+  while (state.KeepRunning()) {
+    state.PauseTiming();
+    fixture.stop_server();
+    state.ResumeTiming();
+    fixture.start_server();
+  }
+}
+BENCHMARK(measure_start)->Arg(3000)->Iterations(50)->Unit(benchmark::kMillisecond);
 
 /// Replaces the oldest of a file's lock owners.
 void measure_owner_replacement(benchmark::State& state) {

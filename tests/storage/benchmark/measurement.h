@@ -1,9 +1,10 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/random/random.h>
 #include <fmt/core.h>
 
-#include <deque>
+#include <cmath>
 #include <filesystem>
 #include <future>
 #include <thread>
@@ -24,6 +25,8 @@ struct BenchmarkSettings {
   uint64_t record_size = kRecordSize;
   uint64_t snapshot_count = 0;
   uint64_t updates_per_snapshot = 0;
+  uint64_t aging_update_count = 0;
+  uint64_t modeled_file_count = 0;
   uint64_t client_count = 460;
   double update_rate = 0;
   double probe_rate = 2000;
@@ -57,31 +60,55 @@ inline TimePoint get_end_time(double seconds) {
   return BootClock::now() + std::chrono::duration_cast<Duration>(Seconds{seconds});
 }
 
-/// Thread-safe.
+/// A histogram with a resolution of 1%. Thread-safe.
 class Latencies {
  public:
   void add_sample(TimePoint start_time) {
-    const std::lock_guard lock{mutex_};
-    milliseconds_.push_back(1000 * get_seconds_since(start_time));
+    const double microseconds = 1e6 * get_seconds_since(start_time);
+    const auto index = static_cast<size_t>(kBucketsPerE * std::log(std::max(microseconds, 1.0)));
+    ++bucket_counts_.at(index);
+    ++count_;
   }
-  size_t get_count() {
-    const std::lock_guard lock{mutex_};
-    return milliseconds_.size();
-  }
-  std::string format_quantiles() {
-    const std::lock_guard lock{mutex_};
-    if (milliseconds_.empty()) return "no samples";
-    std::sort(milliseconds_.begin(), milliseconds_.end());
-    const auto get_quantile = [&](double fraction) {
-      return milliseconds_[fraction * (milliseconds_.size() - 1)];
-    };
+  [[nodiscard]] size_t get_count() const { return count_; }
+  [[nodiscard]] std::string format_quantiles() const {
+    if (count_ == 0) return "no samples";
     return fmt::format("p50 {:.3f} p99 {:.3f} p99.9 {:.2f} max {:.2f} ms", get_quantile(0.5),
                        get_quantile(0.99), get_quantile(0.999), get_quantile(1));
   }
 
  private:
-  std::mutex mutex_;
-  std::deque<float> milliseconds_;
+  static constexpr double kBucketsPerE = 100;
+
+  /// The upper bound of its bucket, in milliseconds.
+  [[nodiscard]] double get_quantile(double fraction) const {
+    size_t index = 0;
+    for (double count = 0; count < fraction * count_; ++index) count += bucket_counts_.at(index);
+    return std::exp(index / kBucketsPerE) / 1000;
+  }
+
+  std::array<std::atomic<uint64_t>, 2400> bucket_counts_{};
+  std::atomic<uint64_t> count_ = 0;
+};
+
+/// The durations of one kind of call. Thread-safe.
+class CallTimes {
+ public:
+  template <typename Call>
+  auto measure_call(const Call& call) {
+    const absl::Cleanup add_sample = [this, start_time = BootClock::now()] {
+      latencies_.add_sample(start_time);
+      total_seconds_ += get_seconds_since(start_time);
+    };
+    return call();
+  }
+  [[nodiscard]] std::string format_times() const {
+    return fmt::format("{} calls, {:.1f} s, {}", latencies_.get_count(), total_seconds_.load(),
+                       latencies_.format_quantiles());
+  }
+
+ private:
+  Latencies latencies_;
+  std::atomic<double> total_seconds_ = 0;
 };
 
 template <typename Start>

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
@@ -14,15 +13,30 @@
 
 namespace rangefs {
 
-/// Bytes that anything has written to the block device of `path`; 0 if it has none.
-inline uint64_t get_written_bytes(const std::filesystem::path& path) {
+struct DeviceWrites {
+  double request_count = 0;
+  double byte_count = 0;
+};
+
+/// What anything has written to the block device of `path`; nothing if it has none.
+inline DeviceWrites get_device_writes(const std::filesystem::path& path) {
   struct stat status {};
   stat(path.c_str(), &status);
   std::ifstream input{
       fmt::format("/sys/dev/block/{}:{}/stat", major(status.st_dev), minor(status.st_dev))};
-  uint64_t sector_count = 0;
-  for (int field_index = 0; field_index < 7; ++field_index) input >> sector_count;
-  return sector_count * 512;
+  std::array<double, 7> fields{};
+  for (double& field : fields) input >> field;
+  return {fields[4], fields[6] * 512};
+}
+
+/// A field of /proc/self/status, such as "VmRSS:", in MiB.
+inline uint64_t get_memory_mib(std::string_view field_name) {
+  std::ifstream input{"/proc/self/status"};
+  for (std::string word; input >> word && word != field_name;) {
+  }
+  uint64_t kibibytes = 0;
+  input >> kibibytes;
+  return kibibytes / 1024;
 }
 
 /// The CPU time of this process's threads in nanoseconds, by thread name.
@@ -44,12 +58,13 @@ class RecordLoad {
   RecordLoad(LogStore& store, const BenchmarkSettings& settings, bool writes_records = true)
       : store_(store), settings_(settings), writes_records_(writes_records) {}
 
-  /// Stops the store.
-  void run_load() {
+  /// Stops the store. `other_memory_mib` does not count as the store's.
+  void run_load(uint64_t other_memory_mib = 0) {
     const TimePoint start_time = BootClock::now();
     const StoreStatistics before = store_.get_statistics();
-    const uint64_t written_bytes = get_written_bytes(settings_.directory);
+    const DeviceWrites old_writes = get_device_writes(settings_.directory);
     const std::clock_t start_clock = std::clock();
+    auto old_thread_times = get_thread_times();
     end_time_ = get_end_time(settings_.seconds);
     std::jthread request_thread{[&] {
       run_open_loop(settings_.update_rate, end_time_, [&](TimePoint time) { start_request(time); });
@@ -58,11 +73,32 @@ class RecordLoad {
         start_request(start_time);
       }
     }};
+    std::vector<uint64_t> counts_per_second;
+    uint64_t max_memory_mib = 0;
+    std::jthread sampling_thread{[&] {
+      uint64_t previous_count = 0;
+      run_open_loop(1, end_time_, [&](TimePoint) {
+        const uint64_t count = requests_.get_count();
+        counts_per_second.push_back(count - std::exchange(previous_count, count));
+        max_memory_mib = std::max(max_memory_mib, get_memory_mib("RssAnon:"));
+      });
+    }};
+    uint64_t max_buffered_bytes = 0;
+    uint64_t max_log_bytes = 0;
+    std::jthread backlog_thread{[&] {
+      run_open_loop(100, end_time_, [&](TimePoint) {
+        const StoreStatistics statistics = store_.get_statistics();
+        max_buffered_bytes = std::max(max_buffered_bytes, statistics.buffered_bytes);
+        max_log_bytes = std::max(max_log_bytes, statistics.log_used_bytes);
+      });
+    }};
     run_open_loop(settings_.probe_rate, end_time_, [&](TimePoint time) {
       store_.call_when_durable(store_.put_row({0, draw_record(settings_).file_id}, ClientFileRow{}),
                                [this, time] { probes_.add_sample(time); });
     });
     request_thread.join();
+    sampling_thread.join();
+    backlog_thread.join();
     std::this_thread::sleep_for(end_time_ - BootClock::now());
     const double count = requests_.get_count();
     const double rate = count / get_seconds_since(start_time);
@@ -70,24 +106,35 @@ class RecordLoad {
     while (active_count_ > 0) std::this_thread::sleep_for(std::chrono::milliseconds{1});
     for (const auto& [name, nanoseconds] : get_thread_times()) {
       if (name.starts_with("store-"))
-        fmt::print("{} {:.1f} us, ", name.substr(6), nanoseconds / 1000 / requests_.get_count());
+        fmt::print("{} {:.1f} us, ", name.substr(6),
+                   (nanoseconds - old_thread_times[name]) / 1000 / requests_.get_count());
     }
     fmt::print("of CPU for each request\n");
     store_.stop();
     const StoreStatistics after = store_.get_statistics();
-    rusage usage{};
-    getrusage(RUSAGE_SELF, &usage);
-    fmt::print("{} syncs, {} checkpoints, {} blocked writes, {:.1f}% cold reads, peak RSS {} MiB\n",
-               after.log_sync_count - before.log_sync_count,
-               after.checkpoint_count - before.checkpoint_count,
-               after.blocked_write_count - before.blocked_write_count, 100 * cold_count_ / count,
-               usage.ru_maxrss / 1024);
     fmt::print(
-        "{:.1f} us of CPU and {:.1f} KiB written for each request; pool {} MiB used, {} free\n",
-        1e6 * (std::clock() - start_clock) / CLOCKS_PER_SEC / count,
-        (get_written_bytes(settings_.directory) - written_bytes) / 1024.0 / count,
-        after.pool_used_bytes >> 20, after.pool_free_bytes >> 20);
-    fmt::print("recovery record {}\n{} {}, {:.0f}/s\n", probes_.format_quantiles(),
+        "{} syncs, {} checkpoints, {} blocked writes, {:.1f}% cold reads, peak memory {} MiB\n",
+        after.log_sync_count - before.log_sync_count,
+        after.checkpoint_count - before.checkpoint_count,
+        after.blocked_write_count - before.blocked_write_count, 100 * cold_count_ / count,
+        max_memory_mib - other_memory_mib);
+    const DeviceWrites writes = get_device_writes(settings_.directory);
+    const double written_size = (writes.byte_count - old_writes.byte_count) / requests_.get_count();
+    fmt::print(
+        "for each request: {:.1f} us of CPU, {:.2f} device writes, {:.1f} KiB (amplification "
+        "{:.2f})\n",
+        1e6 * (std::clock() - start_clock) / CLOCKS_PER_SEC / requests_.get_count(),
+        (writes.request_count - old_writes.request_count) / requests_.get_count(),
+        written_size / 1024, written_size / settings_.record_size);
+    fmt::print("at most {} MiB not applied, and {} MiB of log in use\n", max_buffered_bytes >> 20,
+               max_log_bytes >> 20);
+    fmt::print("pool {} MiB used, {} free", after.pool_used_bytes >> 20,
+               after.pool_free_bytes >> 20);
+    if (counts_per_second.size() > 1) {
+      const auto [least, most] = std::ranges::minmax(std::span{counts_per_second}.subspan(1));
+      fmt::print("; {} to {} requests in a second", least, most);
+    }
+    fmt::print("\nrecovery record {}\n{} {}, {:.0f}/s\n", probes_.format_quantiles(),
                writes_records_ ? "update" : "read", requests_.format_quantiles(), rate);
   }
 
@@ -122,12 +169,12 @@ class RecordLoad {
       start_time = BootClock::now();
       record = draw_record(settings_);
     }
-    ++data[0];
+    data[0] = 'u';
     const auto position =
         store_.write_file(record.file_id, record.offset, {data.data(), data.size()});
     if (!position) {
       RANGEFS_CHECK(position.error() == StoreError::kWouldBlock);
-      return store_.call_when_writable(retry());
+      return store_.queue_write(record.file_id, {record.offset, data.size()}, retry());
     }
     store_.call_when_durable(*position, [this, start_time] {
       if (finish_request(start_time)) continue_request(BootClock::now(), draw_record(settings_));

@@ -6,22 +6,56 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "heap/heap_reserve.h"
+#include "storage/benchmark/aged_state.h"
+#include "storage/benchmark/folded_disk.h"
 #include "storage/benchmark/record_load.h"
+#include "storage/checkpoint/recovery.h"
 #include "storage/file_io.h"
+#include "storage/state_memory.h"
 
 namespace rangefs {
 namespace {
 
+template <typename T>
+T unwrap(IoResult<T> result) {
+  if (!result) throw std::runtime_error{result.error().message};
+  return std::move(*result);
+}
+
 std::unique_ptr<LogStore> open_store(const BenchmarkSettings& settings) {
-  auto store = LogStore::open(settings.directory);
-  if (!store) throw std::runtime_error{store.error().message};
-  return std::move(*store);
+  StoreOptions options;
+  if (settings.modeled_file_count > 0) {
+    options.recent_entry_budget =
+        options.recent_entry_budget * (settings.file_count + 1) / settings.modeled_file_count;
+  }
+  return unwrap(LogStore::open(settings.directory, options));
+}
+
+/// As `rangefs serve` does.
+std::jthread prepare_heap(const BenchmarkSettings& settings) {
+  map_huge_heap(estimate_state_memory(settings.directory));
+  return start_heap_reserve_thread();
+}
+
+void run_in_child(const std::function<void()>& run) {
+  std::fflush(stdout);
+  const pid_t child = fork();
+  if (child == 0) {
+    run();
+    std::fflush(stdout);
+    _exit(0);
+  }
+  int status = 0;
+  RANGEFS_CHECK(child > 0 && waitpid(child, &status, 0) == child && status == 0);
 }
 
 void write_blocking(LogStore& store, RecordAddress record, std::string_view data) {
   while (!store.write_file(record.file_id, record.offset, data)) {
     RANGEFS_CHECK(!store.get_statistics().is_out_of_space);
-    wait_for_callback([&](auto callback) { store.call_when_writable(callback); });
+    wait_for_callback([&](auto callback) {
+      store.queue_write(record.file_id, {record.offset, data.size()}, callback);
+    });
   }
 }
 
@@ -41,14 +75,15 @@ void create_snapshots(LogStore& store, const BenchmarkSettings& settings) {
 
 /// Creates the files unless they exist. They are dense if `record_spacing` is 1, and otherwise
 /// holes.
-void fill_store(const BenchmarkSettings& settings) {
+void fill_store(const BenchmarkSettings& settings, bool writes_data = true) {
   const auto store = open_store(settings);
+  const bool is_new = store->get_space_usage().file_count == 1;
   const uint64_t size = settings.records_per_file * settings.record_spacing * kRecordSize;
   const std::string data(std::min<uint64_t>(size, 1 << 20), 'd');
   for (uint64_t index = 0; index < settings.file_count; ++index) {
     const auto file = store->create_file(kRootFileId, fmt::format("ledger-{:06}.dat", index),
                                          {.metadata = {.size = size}});
-    for (uint64_t offset = 0; file && settings.record_spacing == 1 && offset < size;
+    for (uint64_t offset = 0; writes_data && file && settings.record_spacing == 1 && offset < size;
          offset += data.size()) {
       write_blocking(*store, {file->metadata.file_id, offset}, data);
     }
@@ -56,27 +91,28 @@ void fill_store(const BenchmarkSettings& settings) {
       store->put_row({index}, ClientRow{.owner = "a client's identity of typical length"});
     store->put_row({index % 3000, index + 2}, ClientFileRow{});
   }
+  for (uint64_t count = 0; is_new && count < settings.aging_update_count; ++count) {
+    write_blocking(*store, draw_record(settings), data.substr(0, settings.record_size));
+  }
   create_snapshots(*store, settings);
   RANGEFS_CHECK(store->write_checkpoint());
 }
 
-/// Fills the store in a child process, whose memory does not count as the measurement's.
-void populate_store(const BenchmarkSettings& settings) {
-  const pid_t child = fork();
-  if (child == 0) {
-    fill_store(settings);
-    _exit(0);
-  }
-  int status = 0;
-  RANGEFS_CHECK(child > 0 && waitpid(child, &status, 0) == child && status == 0);
+void evict_store(const BenchmarkSettings& settings) {
   for (const auto& entry : std::filesystem::recursive_directory_iterator{settings.directory}) {
-    if (!settings.starts_cold) break;
     posix_fadvise(open_path(entry, O_RDONLY).value().get(), 0, 0, POSIX_FADV_DONTNEED);
   }
 }
 
+/// Fills the store in a child process, whose memory does not count as the measurement's.
+void populate_store(const BenchmarkSettings& settings) {
+  run_in_child([&] { fill_store(settings); });
+  if (settings.starts_cold) evict_store(settings);
+}
+
 void measure_updates(const BenchmarkSettings& settings) {
   populate_store(settings);
+  const std::jthread heap_reserve_thread = prepare_heap(settings);
   const TimePoint start_time = BootClock::now();
   const auto store = open_store(settings);
   fmt::print("{} MiB of metadata and no log: open in {:.1f} ms\n",
@@ -90,6 +126,23 @@ void measure_cold_reads(BenchmarkSettings settings) {
   settings.skips_reads = false;
   populate_store(settings);
   RecordLoad{*open_store(settings), settings, false}.run_load();
+}
+
+std::unique_ptr<LogStore> measure_start(const BenchmarkSettings& settings,
+                                        const std::function<std::unique_ptr<LogStore>()>& open) {
+  if (settings.starts_cold) evict_store(settings);
+  const std::jthread heap_reserve_thread = prepare_heap(settings);
+  const uint64_t metadata_size = std::filesystem::file_size(settings.directory / "metadata");
+  const TimePoint start_time = BootClock::now();
+  auto store = open();
+  const size_t client_count = store->list_rows<ClientRow>().size();
+  fmt::print(
+      "{} files, {} clients, {} MiB of log, {} MiB of metadata: open in {:.1f} ms, {} MiB of "
+      "memory\n",
+      store->get_space_usage().file_count, client_count,
+      store->get_statistics().log_used_bytes >> 20, metadata_size >> 20,
+      1000 * get_seconds_since(start_time), get_memory_mib("RssAnon:"));
+  return store;
 }
 
 /// Kills a process in the middle of `measure_updates`, and times the next start.
@@ -106,14 +159,54 @@ void measure_restart(const BenchmarkSettings& settings) {
   std::this_thread::sleep_for(Seconds{settings.seconds});
   kill(child, SIGKILL);
   waitpid(child, nullptr, 0);
-  const uint64_t metadata_size = std::filesystem::file_size(settings.directory / "metadata");
-  const TimePoint start_time = BootClock::now();
-  const auto store = open_store(settings);
-  const size_t client_count = store->list_rows<ClientRow>().size();
-  fmt::print("{} files, {} clients, {} MiB of log, {} MiB of metadata: open in {:.1f} ms\n",
-             store->get_space_usage().file_count, client_count,
-             store->get_statistics().log_used_bytes >> 20, metadata_size >> 20,
-             1000 * get_seconds_since(start_time));
+  measure_start(settings, [&] { return open_store(settings); });
+}
+
+/// Updates and a restart with the whole index, free-space map and checkpoints of an aged store that
+/// no local disk could hold. See FoldedDisk for what differs.
+void measure_model(BenchmarkSettings settings) {
+  if (std::filesystem::exists(settings.directory)) {
+    throw std::runtime_error{fmt::format("directory={} exists", settings.directory.native())};
+  }
+  settings.skips_reads = true;
+  const StoreOptions options{.scrub_bytes_per_second = 0};
+  run_in_child([&] {
+    fill_store(settings, false);
+    const uint64_t leaf_count = settings.records_per_file / IndexNode::kChildCount + 1;
+    const uint64_t start_memory_mib = get_memory_mib("RssAnon:");
+    const auto disk = std::make_shared<FoldedDisk>(
+        unwrap(open_data_directory(settings.directory)),
+        settings.file_count * (leaf_count + leaf_count / IndexNode::kChildCount + 1) + 65536);
+    const uint64_t node_memory_mib = get_memory_mib("RssAnon:") - start_memory_mib;
+    map_huge_heap(size_t{1} << 30);  // The store will reuse the memory of the builder.
+    const std::string data(kMaxBatchBytes, 'd');
+    for (uint64_t offset = 0; offset < FoldedDisk::kFoldedSize; offset += data.size()) {
+      RANGEFS_CHECK(disk->write_blocks(offset, data));
+    }
+    disk->set_writes_device(false);
+    {
+      const auto state = unwrap(load_applied_state(*disk, options));
+      AgedStateBuilder{*state, settings}.build_state();
+      state->request_full_record();
+      RANGEFS_CHECK(state->write_checkpoint());
+    }
+    disk->set_writes_device(true);
+    RANGEFS_CHECK(disk->sync_blocks());
+    disk->reset_call_times();
+    const std::jthread heap_reserve_thread = prepare_heap(settings);
+    RecordLoad{*unwrap(LogStore::open(disk, options)), settings}.run_load(node_memory_mib);
+    disk->print_call_times();
+  });
+  run_in_child([&] {
+    // Without its destructor, since the background work cannot read the index.
+    std::ignore =
+        measure_start(settings, [&] {
+          return unwrap(LogStore::open(
+              std::make_shared<FoldedDisk>(unwrap(open_data_directory(settings.directory)), 0),
+              options));
+        }).release();
+  });
+  std::filesystem::remove_all(settings.directory);
 }
 
 /// Sequential direct writes, each followed by fdatasync: the limits of a log.
@@ -189,6 +282,9 @@ int run_benchmark(int argc, char** argv) {
   app.add_option("--snapshots", settings.snapshot_count, "Named snapshots to take first");
   app.add_option("--snapshot-updates", settings.updates_per_snapshot,
                  "Updates before each snapshot");
+  app.add_option("--aging-updates", settings.aging_update_count, "Updates of a new store");
+  app.add_option("--modeled-files", settings.modeled_file_count,
+                 "Give each file the share of memory that it has among this many");
   app.add_flag("--no-reads", settings.skips_reads, "Write a record without reading it first");
   app.add_flag("--cold", settings.starts_cold, "Evict the store from the page cache first");
   const auto add_command = [&](const char* name, const char* description, auto measure) {
@@ -198,6 +294,7 @@ int run_benchmark(int argc, char** argv) {
   add_command("updates", "Durable updates of records", measure_updates);
   add_command("reads", "Reads of records that are not cached", measure_cold_reads);
   add_command("restart", "Start-up after a kill under load", measure_restart);
+  add_command("model", "Updates and a start with the index of a store of any size", measure_model);
   CLI11_PARSE(app, argc, argv);
   return 0;
 }

@@ -86,6 +86,7 @@ TEST_F(ServerFaultTest, StartsWithoutATornLastFrame) {
   write_text_file(mark_path, first_mark);
   write_text_file(mark_path + ".copy", first_mark);
   zero_log_range(server, "closing balance", 1 << 20);
+  zero_log_range(server, "closing balance", 1 << 20);  // The frame's copy.
   server.start();
   EXPECT_EQ(read_ledger(server), "opening balance");
 }
@@ -170,7 +171,10 @@ TEST_P(CommitFaultTest, AFailedSyncStopsTheServerWithoutAReply) {
   const auto client = connect_client(server);
   const auto file = client->open("ledger", {.creation = client::Creation::kCreateNew}).value();
   write_text_file(trigger_path_, "");
-  static const std::array<std::byte, 4096> record{};
+  // Only a frame that is too large for a copy needs the mark.
+  static const std::array<std::byte, 300 << 10> data{};
+  const auto record =
+      std::span{data}.first(std::string_view{GetParam()} == "/log" ? 4096 : data.size());
   const auto is_acknowledged = std::make_shared<std::atomic<bool>>(false);
   file.write_async(0, record, client::Stability::kStable, [=](const client::Result<void>& result) {
     *is_acknowledged = result.has_value();

@@ -302,11 +302,13 @@ IoResult<> MemoryDisk::sync_blocks() {
 
 IoResult<> MemoryDisk::read_checkpoints(RecordVisitor visitor) {
   const std::lock_guard lock{mutex_};
+  staged_checkpoints_.clear();
   for (const std::string& record : checkpoints_) RANGEFS_RETURN_IF_ERROR(visitor(record));
   return {};
 }
 
 IoResult<> MemoryDisk::append_checkpoint(std::string_view record) {
+  if (checkpoint_hook) checkpoint_hook();
   const std::lock_guard lock{mutex_};
   RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kCommitMetadata));
   checkpoints_.emplace_back(record);
@@ -315,9 +317,36 @@ IoResult<> MemoryDisk::append_checkpoint(std::string_view record) {
 
 IoResult<> MemoryDisk::replace_checkpoints(std::string_view record) {
   const std::lock_guard lock{mutex_};
+  staged_checkpoints_.clear();
   RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kCommitMetadata));
   checkpoints_ = {std::string{record}};
   return {};
+}
+
+IoResult<> MemoryDisk::stage_checkpoint(std::string_view record, bool is_first) {
+  const std::lock_guard lock{mutex_};
+  if (is_first) staged_checkpoints_.clear();
+  if (!is_first && staged_checkpoints_.empty())
+    return make_io_error(IoErrorKind::kWouldBlock, "no record is staged");
+  staged_checkpoints_.emplace_back(record);
+  auto staged = begin_operation(DiskOperation::kStageMetadata);
+  if (!staged) staged_checkpoints_.clear();
+  return staged;
+}
+
+IoResult<> MemoryDisk::commit_staged_checkpoints() {
+  const std::lock_guard lock{mutex_};
+  std::vector<std::string> records = std::exchange(staged_checkpoints_, {});
+  if (records.empty()) return make_io_error(IoErrorKind::kWouldBlock, "no record is staged");
+  RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kStageMetadata));
+  checkpoints_ = std::move(records);
+  ++staged_commit_count_;
+  return {};
+}
+
+uint64_t MemoryDisk::get_staged_commit_count() {
+  const std::lock_guard lock{mutex_};
+  return staged_commit_count_;
 }
 
 StoreOptions make_stepped_options(uint64_t seed) {
@@ -326,6 +355,7 @@ StoreOptions make_stepped_options(uint64_t seed) {
           .write_buffer_bytes = uint64_t{256} << 10,
           .archive_threshold = 1 + seed % 3 * 3,
           .recent_entry_budget = seed % 4 == 0 ? size_t{1024} : 0,
+          .compaction_slice_bytes = seed % 2 == 0 ? size_t{128} << seed / 2 % 4 : size_t{1} << 20,
           .random_seed = seed,
           .wall_clock = [microseconds = std::make_shared<std::atomic<int64_t>>(0)] {
             const int64_t now = ++*microseconds;

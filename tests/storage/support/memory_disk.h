@@ -18,6 +18,7 @@ enum class DiskOperation : uint8_t {
   kWriteData,
   kSyncData,
   kCommitMetadata,
+  kStageMetadata,
 };
 
 /// A Disk in memory that models power loss and I/O errors. Deterministic and thread-safe.
@@ -48,6 +49,8 @@ class MemoryDisk final : public Disk {
   /// The number of `read_blocks` calls so far, and the size of the checkpoint records.
   uint64_t get_read_count();
   uint64_t get_checkpoint_bytes();
+  /// The number of successful `commit_staged_checkpoints` calls.
+  uint64_t get_staged_commit_count();
   /// The number of blocking reads of blocks that were neither cached nor read ahead.
   uint64_t get_cold_read_count();
   /// While set, `write_blocks` reports success and does nothing.
@@ -56,6 +59,8 @@ class MemoryDisk final : public Disk {
   uint64_t get_pool_bytes();
   /// If set before the store is opened, runs as `write_back_blocks`.
   std::function<void(ProgressCallback)> write_back_hook;
+  /// If set before the store is opened, runs at the start of `append_checkpoint`.
+  std::function<void()> checkpoint_hook;
   /// If set, tells whether a read of the block at `offset` fails with kIo. Runs under the mutex.
   std::function<bool(uint64_t offset)> is_block_unreadable;
   /// If set before the store is opened, its rows are the checkpoint until there is another.
@@ -82,6 +87,8 @@ class MemoryDisk final : public Disk {
   IoResult<> read_checkpoints(RecordVisitor visitor) override;
   IoResult<> append_checkpoint(std::string_view record) override;
   IoResult<> replace_checkpoints(std::string_view record) override;
+  IoResult<> stage_checkpoint(std::string_view record, bool is_first) override;
+  IoResult<> commit_staged_checkpoints() override;
   LegacyFiles* get_legacy_files() override { return legacy_files.get(); }
 
  private:
@@ -124,6 +131,8 @@ class MemoryDisk final : public Disk {
   File pool_;
   std::set<uint64_t> uncached_offsets_;
   std::vector<std::string> checkpoints_;
+  std::vector<std::string> staged_checkpoints_;
+  uint64_t staged_commit_count_ = 0;
   uint64_t capacity_bytes_ = uint64_t{1} << 42;
   uint64_t reserve_bytes_ = 0;
   uint64_t read_count_ = 0;

@@ -1,0 +1,17 @@
+# An unlock queued behind another process's page drop (43.2, fixed)
+
+Found by an independent tester. A process's page fault waited for a group that was cut off. An unrelated process's unlock in another group
+then failed with `ETIMEDOUT`, although no page was dirty.
+
+**Cause.** The end of an exclusive lock writes back all read-write mappings, as a task in each file's queue. The missed heartbeat had put a drop of
+the pages there, which waited for the locked page of the fault.
+
+**Fix.** That write-back has its own queue. `sync_file_range` waits only for pages that are dirty or being written, also by a drop.
+
+**A trap.** The file's queue also kept the write-back's `open` away from a refresh of the size. That `open` makes the kernel discard the attributes in flight, so a
+stream of unlocks could have used up all attempts of a refresh. A mutex for each inode now excludes the two. An unlock therefore still waits if the group
+is cut off during a refresh of that file.
+
+**Test.** `cluster/unlock_fails_beside_blocked_page_fault`
+
+**Cost.** Not measured.

@@ -1,1 +1,0 @@
-rangefs_add_library(mount_coherence rangefs_mount_inodes)

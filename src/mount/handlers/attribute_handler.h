@@ -1,0 +1,55 @@
+#pragma once
+
+#include "mount/handlers/mount_services.h"
+
+namespace rangefs::mount {
+
+/// Reads and changes attributes.
+class AttributeHandler {
+ public:
+  explicit AttributeHandler(MountServices& services) : services_(services) {}
+
+  /// Call once the request loop runs. No path is resolved before it returns.
+  void finish_startup(const client::Attributes& root_attributes);
+  void get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
+  void set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values, int mask,
+                      fuse_file_info* info);
+  /// Always fails. See `FuseKernelCache::wait_for_inode_lock`.
+  void handle_inode_lock_barrier(fuse_req_t request, fuse_ino_t node_id, const char* name);
+
+ private:
+  static void reply_attributes(fuse_req_t request, Inode& inode,
+                               const client::Attributes& attributes, Duration timeout = {});
+  /// For a GETATTR. If the file is open, first makes sure that the kernel's copy is no older.
+  void reply_file_attributes(InterruptMonitor::Ticket ticket, Thread thread,
+                             const std::shared_ptr<Inode>& inode,
+                             const client::Attributes& attributes);
+  /// Takes the place of a truncation that must change nothing. Fails with EINTR unless the file
+  /// has `size`.
+  void confirm_size(Inode& inode, uint64_t size, const client::Caller& caller,
+                    const client::Callback<client::Attributes>& callback);
+  /// Fails only if the server denies `caller` the search of `directory`.
+  void check_search(const std::shared_ptr<Inode>& directory, const client::Credentials& caller,
+                    const client::Callback<void>& callback);
+  void get_directory_attributes(fuse_req_t request, const std::shared_ptr<Inode>& inode);
+
+  MountServices& services_;
+  client::Client& client_ = services_.client;
+  Scheduler& scheduler_ = services_.scheduler;
+  CredentialCache& credentials_ = services_.credentials;
+  InodeTable& inodes_ = services_.inodes;
+  HandleTable<OpenHandle>& files_ = services_.files;
+  DirectoryCache& directory_cache_ = services_.directory_cache;
+  RestartedCallTable& restarted_calls_ = services_.restarted_calls;
+  OpenPredictor& open_predictor_ = services_.open_predictor;
+  FuseKernelCache& kernel_cache_ = services_.kernel_cache;
+  CacheCoherence& coherence_ = services_.coherence;
+  ProcessFence& fence_ = services_.fence;
+  InterruptMonitor& interrupts_ = services_.interrupts;
+
+  std::mutex startup_mutex_;
+  /// The GETATTR requests that wait for `finish_startup`. No value after it.
+  std::optional<std::vector<fuse_req_t>> startup_requests_{std::in_place};
+};
+
+}  // namespace rangefs::mount

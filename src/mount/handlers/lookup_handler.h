@@ -1,0 +1,104 @@
+#pragma once
+
+#include <deque>
+
+#include "mount/handlers/mount_services.h"
+#include "mount/process/thread_status.h"
+
+namespace rangefs::mount {
+
+/// Answers the requests with which the kernel resolves a path.
+class LookupHandler {
+ public:
+  explicit LookupHandler(MountServices& services) : services_(services) {}
+
+  void look_up_name(fuse_req_t request, fuse_ino_t parent, const char* name);
+  void forget_inode(fuse_req_t request, fuse_ino_t node_id, uint64_t reference_count);
+  void read_link(fuse_req_t request, fuse_ino_t node_id);
+  /// Adds a kernel reference to `node`.
+  fuse_entry_param make_entry(fuse_ino_t parent, std::string_view name, const client::Node& node);
+
+ private:
+  /// After the kernel has evicted it. Waits until a file is open, because the lookup would make a
+  /// concurrent `umount` fail with EBUSY.
+  void restore_private_directory();
+
+  /// Whether the kernel's check of the search permission has the same result as the server's.
+  bool is_search_checked(const Inode& directory, const client::Credentials& caller);
+
+  struct Lookup {
+    InterruptMonitor::Ticket ticket;
+    std::shared_ptr<Inode> directory;
+    std::string name;
+    client::Caller caller;
+    Thread thread;
+  };
+  /// Returns the directories on the path of `call` from the name of `lookup` on, as a hint.
+  std::vector<std::string> inspect_call(const Lookup& lookup, const std::optional<OpenCall>& call);
+  void start_lookup(const std::shared_ptr<Lookup>& lookup, const std::optional<OpenCall>& call);
+  /// The kernel keeps a directory locked during the first LOOKUP of a name. If `lookup` waits for
+  /// another replica group, this restarts its system call. See RestartedCallTable.
+  void restart_volume_lookup(const std::shared_ptr<Lookup>& lookup);
+  /// Calls that if `lookup` is still pending after a while. All lookups share one timer, whose
+  /// expiry
+  /// takes the client's mutex on another thread.
+  void watch_lookup(const std::shared_ptr<Lookup>& lookup);
+  void handle_slow_lookups();
+  /// Falls back to `send_lookup`.
+  void send_lookup_as_open(const std::shared_ptr<Lookup>& lookup, client::Access access);
+  void send_lookup(const std::shared_ptr<Lookup>& lookup);
+  /// Whether the server would have allowed the search that the kernel checked before this LOOKUP.
+  bool has_passed_search_check(const Lookup& lookup);
+  /// For a LOOKUP that the server has denied after its search check passed. It succeeds if the name
+  /// leads to a file that the kernel knows, as the cache or the directory's owner sees it.
+  void confirm_known_entry(const std::shared_ptr<Lookup>& lookup, const client::Error& denial);
+  /// `link_target` is empty unless `found` is a symbolic link whose target has just been read.
+  void finish_lookup(const Lookup& lookup, const client::Result<DirectoryCache::Entry>& found,
+                     std::string link_target = {});
+  /// `may_restart` is false if ESTALE would reach the program.
+  void reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
+                   const DirectoryCache::Entry& found, std::string link_target = {},
+                   bool may_restart = true);
+  /// Lets the kernel cache the attributes in `entry`, if they are leased and a recall can void
+  /// them.
+  void add_directory_timeout(Inode& directory, pid_t thread_id, fuse_entry_param& entry);
+  /// Gives the directory a new node ID, unless the kernel cannot be repeating this LOOKUP.
+  void reply_last_move_attempt(fuse_req_t request, const RestartedCallTable::Call& call,
+                               const DirectoryCache::Entry& found);
+  /// For a LOOKUP that has found `directory`. Returns whether it has replied.
+  bool try_reply_disposable_target(fuse_req_t request, const RestartedCallTable::Call& call,
+                                   const client::Node& directory);
+  /// For a LOOKUP that may have overtaken a FORGET. See `InodeTable::replace_directory`.
+  void defer_entry(fuse_req_t request, fuse_ino_t parent, const std::string& name,
+                   const DirectoryCache::Entry& found);
+  /// For a LOOKUP that has found `node_id`. Whether the kernel may next lock that file behind a
+  /// pending change, while it keeps a directory locked.
+  bool needs_restart(const RestartedCallTable::Call& call, fuse_ino_t node_id);
+  /// Fails that LOOKUP with ESTALE, unless it is of a link's new name.
+  void restart_call(fuse_req_t request, const RestartedCallTable::Call& call, fuse_ino_t node_id,
+                    const DirectoryCache::Entry& found);
+  /// Replies to a LOOKUP once the kernel's link count of the file is right, if a link can need it.
+  void reply_after_link_count_refresh(fuse_req_t request, const RestartedCallTable::Call& call,
+                                      const fuse_entry_param& entry);
+
+  MountServices& services_;
+  client::Client& client_ = services_.client;
+  Scheduler& scheduler_ = services_.scheduler;
+  CredentialCache& credentials_ = services_.credentials;
+  InodeTable& inodes_ = services_.inodes;
+  HandleTable<OpenHandle>& files_ = services_.files;
+  DirectoryCache& directory_cache_ = services_.directory_cache;
+  RestartedCallTable& restarted_calls_ = services_.restarted_calls;
+  OpenPredictor& open_predictor_ = services_.open_predictor;
+  WalIndexRegistry& wal_indexes_ = services_.wal_indexes;
+  FuseKernelCache& kernel_cache_ = services_.kernel_cache;
+  CacheCoherence& coherence_ = services_.coherence;
+  ProcessFence& fence_ = services_.fence;
+  InterruptMonitor& interrupts_ = services_.interrupts;
+
+  /// In the order of their deadlines.
+  std::deque<std::pair<TimePoint, std::weak_ptr<Lookup>>> watched_lookups_;
+  bool is_lookup_timer_set_ = false;
+};
+
+}  // namespace rangefs::mount

@@ -1,0 +1,132 @@
+// A program whose page cannot be read gets SIGBUS, and a revocation ends every open of the mount.
+// So a read-only description continues through a new open, where that cannot give a wrong answer.
+
+#include "mount/handlers/page_read_handler.h"
+
+namespace rangefs::mount {
+
+/// One READ request into the page cache.
+struct PageReadHandler::PageRead {
+  std::shared_ptr<Inode> inode;
+  uint64_t offset = 0;
+  size_t size = 0;
+  std::unique_ptr<char[]> buffer = std::make_unique_for_overwrite<char[]>(size);
+  /// Whether the read continues through a new open if its own is lost.
+  bool may_reopen = false;
+  /// The change attribute that the file must then still have. A lost lock may have guarded it.
+  std::optional<uint64_t> expected_change;
+  client::Callback<size_t> finish;
+};
+
+void PageReadHandler::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
+                                 fuse_file_info* info) {
+  Inode& inode = inodes_.get_inode(node_id);
+  if (inode.wal_index_memory.is_active()) {
+    const std::string data = inode.wal_index_memory.read_bytes(offset, size);
+    return static_cast<void>(fuse_reply_buf(request, data.data(), data.size()));
+  }
+  // The revoked description can be mapped, and its stores would show in every mapping.
+  if (inode.read_write_files.has_lost_file())
+    return static_cast<void>(fuse_reply_err(request, EIO));
+  const OpenHandle& handle = files_.get_handle(info);
+  if (!inode.mapped_file) inode.mapped_file = std::make_unique<MappedFile>(scheduler_);
+  mapped_inodes_.set_mapped(inode, true);
+  coherence_.start_heartbeats(inode.handle.group_index);
+  const auto read = std::make_shared<PageRead>(PageRead{
+      .inode = inode.shared_from_this(), .offset = static_cast<uint64_t>(offset), .size = size});
+  read->may_reopen =
+      handle.reader && handle.flock_owner_id == 0 && inode.locks.list_owners(handle).empty();
+  if (read->may_reopen) inode.mapped_file->reader = handle.reader;
+  if (!handle.is_executable) read->expected_change = handle.file.get_node().attributes.change;
+  // The callbacks of the read keep it alive until `finish` returns.
+  read->finish = interrupts_.make_query_callback<size_t>(
+      request, [this, request, &pages = *read](size_t read_size) {
+        reply_pages(request, pages, read_size);
+      });
+  send_page_read(read, handle.file, [=, this](const client::Result<size_t>& read_size) {
+    const bool is_lost = !read_size && read_size.error().code == client::ErrorCode::kLockLost;
+    is_lost && read->may_reopen ? read_reopened_pages(read) : read->finish(read_size);
+  });
+}
+
+void PageReadHandler::send_page_read(const std::shared_ptr<PageRead>& read,
+                                     const client::File& file,
+                                     const client::Callback<size_t>& callback) {
+  const uint64_t generation = read->inode->watch_generation;
+  const auto send = [=](const client::Result<void>& watched) {
+    if (!watched) return callback(tl::make_unexpected(watched.error()));
+    read->inode->watched_generation = generation;
+    file.read_async(read->offset, std::as_writable_bytes(std::span{read->buffer.get(), read->size}),
+                    callback);
+  };
+  read->inode->watched_generation == generation ? send({}) : file.watch_data_async(send);
+}
+
+void PageReadHandler::read_reopened_pages(const std::shared_ptr<PageRead>& read) {
+  const auto check_change = [=, this](const client::Result<size_t>& read_size) {
+    if (!read_size && read_size.error().code == client::ErrorCode::kLockLost)
+      return read_reopened_pages(read);
+    if (!read_size || !read->expected_change) return read->finish(read_size);
+    client_.get_attributes_async(
+        read->inode->handle, {}, [=](const client::Result<client::Attributes>& attributes) {
+          if (attributes && attributes->change == read->expected_change)
+            return read->finish(read_size);
+          read->finish(tl::make_unexpected(client::Error{.code = client::ErrorCode::kLockLost}));
+        });
+  };
+  reopen_file(read->inode, [=, this](const client::Result<client::File>& file) {
+    file ? send_page_read(read, *file, check_change)
+         : read->finish(tl::make_unexpected(file.error()));
+  });
+}
+
+void PageReadHandler::reopen_file(const std::shared_ptr<Inode>& inode,
+                                  const client::Callback<client::File>& callback) {
+  const MappedFile& mapped = *inode->mapped_file;
+  if (!mapped.reader)
+    return callback(tl::make_unexpected(client::Error{.code = client::ErrorCode::kBadFile}));
+  if (mapped.reopened_file && !mapped.reopened_file->is_lost())
+    return callback(*mapped.reopened_file);
+  const auto finish = [=, this](const client::Result<client::File>& file) {
+    if (!file && file.error().code == client::ErrorCode::kLockLost)
+      return reopen_file(inode, callback);
+    if (file && inode->mapped_file->reader) inode->mapped_file->reopened_file = *file;
+    ++inode->watch_generation;  // The watch has ended with the lost opens.
+    callback(file);
+  };
+  client_.open_handle_async(
+      inode->handle,
+      {.access = client::Access::kRead, .want_delegation = false, .caller = mapped.reader}, finish);
+}
+
+void PageReadHandler::handle_lost_file(const client::Event& event) {
+  for (const std::shared_ptr<Inode>& inode : mapped_inodes_.list_inodes()) {
+    if (inode->handle != event.file) continue;
+    invalidator_.drop_pages(*inode, nullptr);  // The server no longer reports their changes.
+    // The server deletes a removed file that nobody has open. A later page read reports a failure.
+    client_.call_after(
+        {}, [=, this] { reopen_file(inode, [](const client::Result<client::File>& /*file*/) {}); });
+  }
+}
+
+void PageReadHandler::reply_pages(fuse_req_t request, const PageRead& read, size_t read_size) {
+  Inode& inode = *read.inode;
+  // The kernel takes a short read for the end of the file.
+  const uint64_t end_offset = read.offset + read_size;
+  if (read_size < read.size) inode.kernel_size.record_short_read(end_offset);
+  // A change of the size from before the watch has caused no notification.
+  if (const uint64_t kernel_size = inode.kernel_size.get_latest();
+      (read_size > 0 && end_offset > kernel_size) ||
+      (read_size < read.size && end_offset < kernel_size)) {
+    coherence_.start_refresh(inode);
+  }
+  // Only a read-write descriptor can be mapped for writing, and mmap drops the cached pages.
+  if (!inode.read_write_files.is_empty() &&
+      inode.mapped_file->record_pages(read.offset, read.size, {read.buffer.get(), read_size},
+                                      inode.kernel_size.get_unstable_bytes())) {
+    invalidator_.drop_pages(inode, nullptr);
+  }
+  fuse_reply_buf(request, read.buffer.get(), read_size);
+}
+
+}  // namespace rangefs::mount

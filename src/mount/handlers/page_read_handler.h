@@ -1,0 +1,40 @@
+#pragma once
+
+#include "mount/handlers/mount_services.h"
+
+namespace rangefs::mount {
+
+/// Fills the kernel's page cache, which only mappings and sendfile use.
+class PageReadHandler {
+ public:
+  explicit PageReadHandler(MountServices& services) : services_(services) {}
+
+  /// For a kLocksLost event of the client.
+  void handle_lost_file(const client::Event& event);
+
+  void read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
+                  fuse_file_info* info);
+
+ private:
+  struct PageRead;
+  /// First makes sure that the server reports changes of the file.
+  static void send_page_read(const std::shared_ptr<PageRead>& read, const client::File& file,
+                             const client::Callback<size_t>& callback);
+  void read_reopened_pages(const std::shared_ptr<PageRead>& read);
+  /// Passes `MappedFile::reopened_file` to `callback`, after opening it if necessary.
+  void reopen_file(const std::shared_ptr<Inode>& inode,
+                   const client::Callback<client::File>& callback);
+  void reply_pages(fuse_req_t request, const PageRead& read, size_t read_size);
+
+  MountServices& services_;
+  client::Client& client_ = services_.client;
+  Scheduler& scheduler_ = services_.scheduler;
+  InodeTable& inodes_ = services_.inodes;
+  MappedInodeList& mapped_inodes_ = services_.mapped_inodes;
+  HandleTable<OpenHandle>& files_ = services_.files;
+  PageInvalidator& invalidator_ = services_.invalidator;
+  CacheCoherence& coherence_ = services_.coherence;
+  InterruptMonitor& interrupts_ = services_.interrupts;
+};
+
+}  // namespace rangefs::mount

@@ -1,1 +1,0 @@
-rangefs_add_library(mount_locks rangefs_mount_process)

@@ -1,0 +1,3 @@
+foreach(directory platform locks files coherence fencing)
+  add_subdirectory(${directory})
+endforeach()

@@ -1,0 +1,1 @@
+rangefs_add_library(posix_coherence rangefs_posix_files)

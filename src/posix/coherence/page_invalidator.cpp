@@ -1,0 +1,23 @@
+#include "posix/coherence/page_invalidator.h"
+
+namespace rangefs::posix {
+
+void PageInvalidator::drop_pages(Inode& inode, const std::shared_ptr<CompletionGroup>& completion) {
+  scheduler_.submit_task(
+      inode.node_id,
+      [this, file = inode.shared_from_this()] {
+        return invalidate_pages(file->node_id, *file->mapped_file);
+      },
+      [completion](bool is_dropped) {
+        if (completion && !is_dropped) completion->record_error(EIO);
+      });
+}
+
+bool PageInvalidator::invalidate_pages(NodeId node_id, MappedFile& file) {
+  const uint64_t generation = file.begin_invalidation();
+  if (!kernel_cache_.invalidate_range(node_id, 0, /*size=*/0)) return false;
+  file.finish_invalidation(generation);
+  return true;
+}
+
+}  // namespace rangefs::posix

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+
+#include "posix/coherence/kernel_cache.h"
+#include "posix/platform/completion_group.h"
+#include "posix/platform/scheduler.h"
+
+namespace rangefs::posix {
+
+/// Makes the kernel write back and drop all cached pages of a file, and drops the MappedFile's
+/// copies of them. Thread-safe.
+class PageInvalidator {
+ public:
+  PageInvalidator(Scheduler& scheduler, KernelCache& kernel_cache)
+      : scheduler_(scheduler), kernel_cache_(kernel_cache) {}
+
+  /// `inode` has been mapped. Keeps `completion`, which may be null, until the pages are gone.
+  void drop_pages(Inode& inode, const std::shared_ptr<CompletionGroup>& completion);
+
+  /// For a task in the file's queue. Returns true when the pages are gone.
+  bool invalidate_pages(NodeId node_id, MappedFile& file);
+
+ private:
+  Scheduler& scheduler_;
+  KernelCache& kernel_cache_;
+};
+
+}  // namespace rangefs::posix

@@ -1,0 +1,1 @@
+rangefs_add_library(posix_fencing rangefs_posix_coherence)

@@ -1,0 +1,1 @@
+rangefs_add_library(posix_files rangefs_posix_locks)

@@ -1,0 +1,1 @@
+rangefs_add_library(posix_locks rangefs_posix_platform)

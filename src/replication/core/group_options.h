@@ -1,0 +1,55 @@
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace rangefs {
+
+struct GroupTiming {
+  /// No version accepts a longer `lease`.
+  static constexpr std::chrono::milliseconds kMaxLease{60000};
+
+  /// A primary that commits on all voters needs the lease of each, so that lease must outlast the
+  /// removal of a silent standby.
+  static constexpr Duration get_default_lease(bool commits_on_all) {
+    return std::chrono::milliseconds{commits_on_all ? 1000 : 400};
+  }
+
+  /// How long a standby refrains from becoming primary after a heartbeat from the primary.
+  Duration lease = get_default_lease(/*commits_on_all=*/false);
+  /// A standby that is silent or lags for this long leaves the in-sync set.
+  Duration standby_timeout = std::chrono::milliseconds{400};
+  /// A primary whose own disk makes no progress for this long hands over. It does so after the
+  /// stall timeout if two standbys are ahead of that disk.
+  Duration disk_timeout = std::chrono::seconds{10};
+  /// A member that trails the others by less than this is never slow.
+  Duration lag_tolerance = std::chrono::milliseconds{10};
+
+  [[nodiscard]] Duration get_heartbeat_interval() const {
+    return std::min(standby_timeout / 8, lease / 16);
+  }
+  /// The unit of the timeouts for disks, streams and etcd, which a short lease does not make
+  /// faster.
+  [[nodiscard]] Duration get_stall_timeout() const {
+    return std::max<Duration>(lease, std::chrono::seconds{1});
+  }
+};
+
+struct GroupMemberOptions {
+  std::string name;
+  std::vector<std::string> members;  ///< At least two, including `name`.
+  uint64_t process_id = 0;           ///< Random and not 0.
+  /// A member can follow a primary of its own or of a lower version. See `may_serve`.
+  uint32_t protocol_version = 1;
+  GroupTiming timing;
+  /// As primary, commit on all voters and not on a majority. The group then survives the loss of
+  /// all disks but one, and a single voter can take over. It is off because the slowest voter
+  /// delays every commit. See journal/design/replication/commit-on-a-majority.md.
+  bool commits_on_all = false;
+  Duration previous_lease{};  ///< The longest that an earlier process may still have outstanding.
+};
+
+}  // namespace rangefs

@@ -1,0 +1,59 @@
+#include "replication/core/group_view.h"
+
+#include <algorithm>
+
+namespace rangefs {
+
+const Heartbeat* GroupView::find_reachable_peer(const std::string& name, TimePoint now) const {
+  const auto peer = peers.find(name);
+  const bool is_reachable = peer != peers.end() &&
+                            peer->second.echo_process_id == options.process_id &&
+                            now - peer->second.echo_time < options.timing.lease * 3 / 4;
+  return is_reachable ? &peer->second : nullptr;
+}
+
+Duration GroupView::get_round_trip(const std::string& name, TimePoint now) const {
+  return find_reachable_peer(name, now) != nullptr ? links.at(name).round_trip : Duration::max();
+}
+
+bool GroupView::is_configured(const std::string& name) const {
+  return std::ranges::count(options.members, name) > 0;
+}
+
+bool GroupView::is_state_usable() const {
+  if (!state || !is_state_confirmed || state->epoch < disk.tail.epoch) return false;
+  if (disk.is_standalone) return is_in_sync(options.name, disk);
+  return !disk.holds_other_store(state->store_id) && disk.accepts_store(state->store_id);
+}
+
+uint32_t GroupView::get_protocol_version(const std::string& name) const {
+  const auto peer = peers.find(name);
+  return peer != peers.end() ? peer->second.protocol_version : options.protocol_version;
+}
+
+bool GroupView::has_older_member(const std::vector<Replica>& replicas) const {
+  return std::ranges::any_of(replicas, [&](const Replica& replica) {
+    return get_protocol_version(replica.name) < options.protocol_version;
+  });
+}
+
+bool GroupView::is_in_sync(const std::string& name, const DiskState& member_disk) const {
+  const std::vector<Replica>& in_sync = state->in_sync;
+  return member_disk.is_ready && member_disk.store_id == state->store_id &&
+         std::count(in_sync.begin(), in_sync.end(), Replica{name, member_disk.disk_id}) > 0;
+}
+
+// Every epoch is claimed in etcd first. So `state` is outdated, and with it the in-sync set.
+bool GroupView::has_peer_of_later_epoch(TimePoint now) const {
+  return std::ranges::any_of(options.members, [&](const std::string& name) {
+    const Heartbeat* peer = find_reachable_peer(name, now);
+    return peer != nullptr && !peer->disk.is_standalone && peer->disk.store_id == state->store_id &&
+           peer->disk.tail.epoch > state->epoch;
+  });
+}
+
+bool GroupView::may_stream_to(uint32_t protocol_version) const {
+  return protocol_version >= std::min(options.protocol_version, state->log_protocol_version);
+}
+
+}  // namespace rangefs

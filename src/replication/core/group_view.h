@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+
+#include "replication/core/etcd_status.h"
+#include "replication/core/slow_member_detector.h"
+
+namespace rangefs {
+
+/// What one member knows about itself, its peers and etcd. GroupMember updates it, and its other
+/// parts only read it.
+struct GroupView {
+  struct Link {
+    TimePoint receive_time;  ///< Of the latest heartbeat.
+    Duration round_trip{};
+    PacketLoss loss;
+  };
+
+  GroupMemberOptions options;
+  DiskState disk;
+  std::optional<GroupState> state;
+  std::map<std::string, Heartbeat> peers;  ///< The latest heartbeat of each.
+  std::map<std::string, Link> links;
+  EtcdStatus etcd;
+  /// `state` is known to be at least as recent as the start of this process.
+  bool is_state_confirmed = false;
+  /// The disk is known not to be an older image of itself.
+  bool is_disk_verified = false;
+  /// The primary of that epoch has stepped down, and no entry after that position was committed.
+  LogTail final_commit;
+  TimePoint resume_time;  ///< When this process last resumed from a stall.
+
+  /// The latest heartbeat of `name`, or null unless messages currently pass in both directions.
+  [[nodiscard]] const Heartbeat* find_reachable_peer(const std::string& name, TimePoint now) const;
+  /// Duration::max() if `name` is unreachable.
+  [[nodiscard]] Duration get_round_trip(const std::string& name, TimePoint now) const;
+  [[nodiscard]] bool is_configured(const std::string& name) const;
+  /// Whether this member may act on `state`: it is current, and fits the disk.
+  [[nodiscard]] bool is_state_usable() const;
+  [[nodiscard]] uint32_t get_protocol_version(const std::string& name) const;
+  [[nodiscard]] bool has_older_member(const std::vector<Replica>& replicas) const;
+
+  // These require a `state`.
+
+  [[nodiscard]] bool is_in_sync(const std::string& name, const DiskState& member_disk) const;
+  [[nodiscard]] bool has_peer_of_later_epoch(TimePoint now) const;
+  /// Whether a member of `protocol_version` understands the log of this member as primary.
+  [[nodiscard]] bool may_stream_to(uint32_t protocol_version) const;
+};
+
+}  // namespace rangefs

@@ -1,0 +1,108 @@
+#include "replication/core/in_sync_set.h"
+
+#include <algorithm>
+
+namespace rangefs {
+namespace {
+
+/// etcd keeps every value until it is compacted, so the interval doubles up to this limit.
+constexpr Duration kMaxPositionRecordInterval = std::chrono::minutes{10};
+
+/// Members of version 5 take every voter for a complete copy.
+bool may_commit_on_majority(const GroupView& view, const GroupState& state) {
+  return !view.options.commits_on_all &&
+         (state.commits_on_majority || state.log_protocol_version >= view.options.protocol_version);
+}
+
+/// Under commit on a majority, a slow voter delays nothing, and still covers the failure of
+/// another.
+bool delays_commits(const GroupView& view, const StandbyTable& standbys, const std::string& name) {
+  return !may_commit_on_majority(view, *view.state) &&
+         standbys.get_detector().is_standby_slow(name);
+}
+
+bool may_join(const GroupView& view, const StandbyTable& standbys, const CommitTracker& commits,
+              const Replica& replica, TimePoint now) {
+  if (!view.etcd.is_available() || !standbys.is_healthy(view, replica, now)) return false;
+  if (!view.may_stream_to(view.get_protocol_version(replica.name))) return false;
+  const std::optional<GroupState>& planned_state = commits.get_planned_state();
+  if (planned_state && std::ranges::count(planned_state->in_sync, replica) > 0) return true;
+  const StandbyTable::Standby& standby = *standbys.find_standby(replica);
+  if (now >= standby.lease_expiry || standby.last_lag >= view.options.timing.standby_timeout / 2) {
+    return false;
+  }
+  return !delays_commits(view, standbys, replica.name) ||
+         std::ranges::none_of(view.state->in_sync, [&](const Replica& other) {
+           return standbys.is_healthy(view, other, now);
+         });
+}
+
+std::vector<Replica> select_in_sync_set(const GroupView& view, const StandbyTable& standbys,
+                                        const CommitTracker& commits, TimePoint now) {
+  const std::vector<Replica>& current = view.state->in_sync;
+  // A proposal binds commits until it is settled, and a majority serves without the removal.
+  if (view.state->commits_on_majority && !view.etcd.is_available()) return current;
+  const auto is_fast = [&](const Replica& replica) {
+    return standbys.is_healthy(view, replica, now) && !delays_commits(view, standbys, replica.name);
+  };
+  const bool needs_slow_standby = std::ranges::none_of(current, is_fast);
+  std::vector<Replica> in_sync;
+  std::ranges::copy_if(current, std::back_inserter(in_sync), [&](const Replica& replica) {
+    return replica.name == view.options.name || is_fast(replica) ||
+           (needs_slow_standby && standbys.is_healthy(view, replica, now));
+  });
+  for (const auto& [name, standby] : standbys.get_standbys()) {
+    Replica replica{name, standby.disk_id};
+    if (std::ranges::count(current, replica) == 0 &&
+        may_join(view, standbys, commits, replica, now)) {
+      in_sync.push_back(std::move(replica));
+    }
+  }
+  if (in_sync.size() < 2 && !commits.is_established() && !view.state->commits_on_majority) {
+    // If no in-sync standby can follow, one keeps its copy so that the others may be overwritten.
+    const auto kept = std::ranges::find_if(current, [&](const Replica& replica) {
+      const Heartbeat* peer = view.find_reachable_peer(replica.name, now);
+      return peer != nullptr && view.is_in_sync(replica.name, peer->disk) &&
+             standbys.find_standby(replica) != nullptr &&
+             standbys.find_standby(replica)->has_stream_failed;
+    });
+    if (kept != current.end()) in_sync.push_back(*kept);
+  }
+  return in_sync.size() < 2 ? current : in_sync;
+}
+
+}  // namespace
+
+std::optional<GroupState> InSyncSetPlanner::plan_state(const GroupView& view,
+                                                       const StandbyTable& standbys,
+                                                       const CommitTracker& commits,
+                                                       TimePoint now) {
+  GroupState state = *view.state;
+  state.in_sync = select_in_sync_set(view, standbys, commits, now);
+  state.is_single_copy &= state.in_sync.size() < 2;
+  if (commits.is_established() && !view.has_older_member(commits.list_participants(view)) &&
+      !view.has_older_member(state.in_sync)) {
+    state.log_protocol_version =
+        std::max(state.log_protocol_version, view.options.protocol_version);
+  }
+  state.commits_on_majority = state.in_sync.size() >= 3 && may_commit_on_majority(view, state);
+  Duration& interval = position_record_interval_;
+  if (state != *view.state) {
+    interval = {};
+    position_record_time_ = now;
+  }
+  const uint64_t position = commits.get_committed_position(view);
+  if (commits.may_serve() && view.etcd.is_available() && position > state.min_commit_position &&
+      now >= position_record_time_ && !view.etcd.is_request_pending()) {
+    state.min_commit_position = position;
+    interval = std::min(std::max(2 * interval, view.options.timing.get_stall_timeout()),
+                        kMaxPositionRecordInterval);
+    position_record_time_ = now + interval;
+  }
+  // Only a newer version settles a proposal whose outcome is unknown.
+  if (state == *view.state && !commits.has_proposals()) return std::nullopt;
+  ++state.version;
+  return state;
+}
+
+}  // namespace rangefs

@@ -1,0 +1,52 @@
+#include "replication/core/vote_count.h"
+
+namespace rangefs {
+namespace {
+
+/// The least number of voters that includes a member of every quorum.
+size_t get_blocking_size(const GroupState& state) {
+  return state.in_sync.size() - state.get_quorum_size() + 1;
+}
+
+// The echo shows that the sender was alive after the candidate had learned of the epoch. A later
+// process of that voter can therefore confirm no earlier state.
+bool has_left_previous_epoch(const GroupView& view, const LeasePromise& promise,
+                             const Heartbeat& peer) {
+  return peer.state && peer.state->epoch == view.state->epoch &&
+         peer.echo_time >= promise.get_epoch_time();
+}
+
+}  // namespace
+
+VoteCount VoteCount::count_votes(const GroupView& view, const LeasePromise& promise,
+                                 Purpose purpose, TimePoint now) {
+  VoteCount count{.reported_count = 1, .verified_count = view.is_disk_verified ? 1U : 0U};
+  for (const Replica& voter : view.state->in_sync) {
+    if (voter.name == view.options.name) continue;
+    const Heartbeat* peer = view.find_reachable_peer(voter.name, now);
+    const bool is_ready = peer != nullptr && peer->disk.is_ready;
+    if (!view.is_configured(voter.name) || (is_ready && !view.is_in_sync(voter.name, peer->disk))) {
+      ++count.replaced_count;
+      continue;
+    }
+    if (!is_ready || peer->is_primary || peer->is_promising) continue;
+    if (purpose != Purpose::kClaim && !has_left_previous_epoch(view, promise, *peer)) continue;
+    if (purpose == Purpose::kPromotion && peer->disk.tail > view.disk.tail) continue;
+    ++count.reported_count;
+    if (peer->is_disk_verified) ++count.verified_count;
+  }
+  return count;
+}
+
+bool VoteCount::ends_earlier_epochs(const GroupState& state) const {
+  return reported_count >= get_blocking_size(state);
+}
+
+// Among all voters, one of the copies of each entry is neither replaced nor an older image.
+bool VoteCount::covers_commits(const GroupState& state) const {
+  const bool have_all_reported = reported_count + replaced_count == state.in_sync.size();
+  return verified_count >= get_blocking_size(state) ||
+         (have_all_reported && ends_earlier_epochs(state));
+}
+
+}  // namespace rangefs

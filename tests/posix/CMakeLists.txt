@@ -1,0 +1,1 @@
+rangefs_add_test(posix rangefs_posix_fencing)

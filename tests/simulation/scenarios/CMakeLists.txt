@@ -1,0 +1,1 @@
+rangefs_add_test(scenario rangefs_simulation_model)

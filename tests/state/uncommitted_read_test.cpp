@@ -1,0 +1,81 @@
+// A read returns nothing that a crash can undo, and waits for no unrelated commit.
+
+#include "state/protocol_fixture.h"
+#include "wire/sparse_types.h"
+
+namespace rangefs::nfs {
+namespace {
+
+class UncommittedReadTest : public ProtocolTest {
+ protected:
+  static constexpr uint64_t kFileSize = 4 * kRecordSize;
+
+  UncommittedReadTest() {
+    writer_.call_server(put_file_, WriteArgs{.data = std::string(kFileSize, 'o')});
+  }
+
+  /// Whether the reply to `read` waits until `change`, which precedes it, is durable.
+  bool is_read_delayed(const auto& change, const auto& read) {
+    is_disk_stalled = true;
+    const uint32_t change_xid = writer_.send_request(put_file_, change);
+    const uint32_t read_xid = reader_.send_request(put_file_, read);
+    const bool is_delayed = !reader_.has_reply(read_xid);
+    is_disk_stalled = false;
+    EXPECT_EQ(writer_.get_reply(change_xid).status, Status::kOk);
+    EXPECT_EQ(reader_.get_reply(read_xid).status, Status::kOk);
+    return is_delayed;
+  }
+
+  TestClient& writer_ = add_client("writer");
+  TestClient& reader_ = add_client("reader");
+  const OpenFile file_ = writer_.open_file("ledger", kShareBoth | kWantNoDelegation);
+  const PutFhArgs put_file_{file_.filehandle};
+};
+
+TEST_F(UncommittedReadTest, WaitsOnlyForTheWritesThatItOverlaps) {
+  const WriteArgs write{.offset = kRecordSize, .data = "n"};
+  EXPECT_TRUE(is_read_delayed(write, ReadArgs{.offset = kRecordSize - 1, .count = 2}));
+  EXPECT_FALSE(is_read_delayed(write, ReadArgs{.count = kRecordSize}));
+  EXPECT_FALSE(is_read_delayed(write, ReadArgs{.offset = kRecordSize + 1, .count = kFileSize}));
+  EXPECT_FALSE(is_read_delayed(write, ReadArgs{.offset = kFileSize, .count = 1}));
+}
+
+TEST_F(UncommittedReadTest, WaitsForATruncation) {
+  const Attributes attributes{.mask = {Attr::kSize}, .size = kRecordSize};
+  const std::string values = encode_attribute_values(attributes);
+  EXPECT_TRUE(is_read_delayed(SetAttrArgs{.attributes = {attributes.mask, values}},
+                              ReadArgs{.offset = kRecordSize, .count = 1}));
+}
+
+TEST_F(UncommittedReadTest, WaitsForTheHoleBeforeAWritePastTheEnd) {
+  EXPECT_TRUE(is_read_delayed(WriteArgs{.offset = 2 * kFileSize, .data = "n"},
+                              ReadArgs{.offset = kFileSize, .count = 1}));
+}
+
+TEST_F(UncommittedReadTest, WaitsForADeallocation) {
+  writer_.minor_version = reader_.minor_version = 2;
+  EXPECT_TRUE(is_read_delayed(DeallocateArgs{.length = kRecordSize}, ReadArgs{.count = 1}));
+  EXPECT_TRUE(
+      is_read_delayed(DeallocateArgs{.offset = kRecordSize, .length = kRecordSize}, SeekArgs{}));
+  EXPECT_TRUE(is_read_delayed(DeallocateArgs{.length = kFileSize},
+                              ReadArgs{.offset = kFileSize - 1, .count = 1}));
+}
+
+TEST_F(UncommittedReadTest, AClientWaitsForItsStableWritesButNotForItsUnstableOnes) {
+  TestClient& library = add_client("library", 1000, /*is_library=*/true);
+  const OpenFile file = library.open_file("delegated");
+  ASSERT_TRUE(file.delegation);
+  const PutFhArgs put_file{file.filehandle};
+  const auto has_immediate_read = [&](Stability stability) {
+    library.send_request(put_file, WriteArgs{*file.delegation, 0, stability, "n"});
+    return library.has_reply(library.send_request(put_file, ReadArgs{*file.delegation, 0, 1}));
+  };
+  is_disk_stalled = true;
+  EXPECT_TRUE(has_immediate_read(Stability::kUnstable));
+  EXPECT_TRUE(has_immediate_read(Stability::kUnstable));
+  EXPECT_FALSE(has_immediate_read(Stability::kFileSync));
+  is_disk_stalled = false;
+}
+
+}  // namespace
+}  // namespace rangefs::nfs

@@ -1,0 +1,143 @@
+#include <gmock/gmock.h>
+
+#include "storage/checkpoint/write_limit.h"
+#include "storage/engine/write_queue.h"
+#include "storage/store_fixture.h"
+
+namespace rangefs {
+namespace {
+
+using testing::ElementsAre;
+
+class OverloadTest : public SteppedStoreTest {
+ protected:
+  /// Returns false if the write was queued. Its callback adds `index` to `woken_indexes_`.
+  bool write_or_queue(uint64_t index) {
+    const DataExtent range{index * record_.size(), record_.size()};
+    if (store_->write_file(file_id_, range.offset, record_)) return true;
+    store_->queue_write(file_id_, range, [this, index] { woken_indexes_.push_back(index); });
+    return false;
+  }
+
+  const FileId file_id_ = create_file(*store_, "ledger");
+  const std::string record_ = std::string(16 << 10, 'r');
+  std::vector<uint64_t> woken_indexes_;
+};
+
+TEST_F(OverloadTest, QueuedWritesAreAdmittedInOrderAndBeforeNewOnes) {
+  constexpr uint64_t kWriteCount = 600;
+  std::vector<uint64_t> written_indexes;
+  uint64_t next_index = 0;
+  uint64_t retry_count = 0;
+  const auto start_writes = [&](uint64_t count) {
+    for (; count > 0 && next_index < kWriteCount; --count, ++next_index) {
+      if (write_or_queue(next_index)) written_indexes.push_back(next_index);
+    }
+  };
+  start_writes(100);
+  for (int round = 0; round < 1000 && written_indexes.size() < kWriteCount; ++round) {
+    for (const StoreTask task : kStoreTasks) {
+      store_->run_task(task);
+      // New writes arrive between the wake-up of others and their retry.
+      start_writes(5);
+    }
+    for (const uint64_t index : std::exchange(woken_indexes_, {})) {
+      ++retry_count;
+      if (write_or_queue(index)) written_indexes.push_back(index);
+    }
+  }
+  EXPECT_EQ(written_indexes.size(), kWriteCount);
+  EXPECT_TRUE(std::ranges::is_sorted(written_indexes));
+  EXPECT_LT(retry_count, kWriteCount * 5 / 4);
+}
+
+TEST_F(OverloadTest, WritesThatNeverRetryDoNotBlockTheQueue) {
+  for (uint64_t index = 0; index < 100; ++index) write_or_queue(index);
+  store_->run_pending_tasks();
+  ASSERT_FALSE(woken_indexes_.empty());
+  EXPECT_EQ(woken_indexes_.back(), 99);
+  EXPECT_TRUE(write_or_queue(100));
+}
+
+TEST_F(OverloadTest, AFullDiskWakesQueuedWritesAndRecoveryRecordsPassThem) {
+  uint64_t index = 0;
+  while (write_or_queue(index)) ++index;
+  const LogPosition position = store_->put_row({1}, ClientRow{.owner = "client"});
+  commit_log();
+  EXPECT_EQ(store_->get_durable_position(), position);
+  disk_->set_capacity(0);
+  store_->run_pending_tasks();
+  EXPECT_THAT(woken_indexes_, ElementsAre(index));
+  EXPECT_EQ(get_error(store_->write_file(file_id_, 0, record_)), StoreError::kNoSpace);
+}
+
+TEST(CommitWindowTest, ARecoveryRecordWaitsForFewFramesOfWrites) {
+  const auto store = unwrap(LogStore::open(std::make_shared<MemoryDisk>(),
+                                           {.has_threads = false, .log_bytes = 64 << 20}));
+  const FileId file_id = create_file(*store, "ledger");
+  const std::string data(256 << 10, 'r');
+  while (store->write_file(file_id, 0, data)) {
+  }
+  bool is_woken = false;
+  store->queue_write(file_id, {0, data.size()}, [&] { is_woken = true; });
+  const LogPosition position = store->put_row({1}, ClientRow{.owner = "client"});
+  for (int count = 0; count < 3; ++count) {
+    store->run_task(StoreTask::kWriteLog);
+    store->run_task(StoreTask::kSyncLog);
+  }
+  EXPECT_EQ(store->get_durable_position(), position);
+  store->run_task(StoreTask::kCallbacks);
+  EXPECT_TRUE(is_woken);
+}
+
+TEST(WriteQueueTest, AReservationCoversEveryPartOfItsWrite) {
+  WriteQueue queue;
+  queue.queue_write(2, {100, 100}, [] {});
+  queue.queue_write(2, {300, 100}, [] {});
+  EXPECT_TRUE(queue.wake_writers(1));
+  for (const DataExtent part : {DataExtent{100, 10}, DataExtent{150, 50}}) {
+    EXPECT_FALSE(queue.may_write(3, part));
+    EXPECT_TRUE(queue.may_write(2, part));
+    queue.complete_write(2, part);
+  }
+  EXPECT_FALSE(queue.may_write(2, {100, 100}));
+  EXPECT_FALSE(queue.may_write(2, {300, 100}));
+}
+
+/// Writers that take all that is admitted, behind a writeback of 1 MiB for each step.
+class WriteLimitTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kMebibyte = 1 << 20;
+
+  /// Returns the admitted bytes.
+  uint64_t run_step() {
+    progress_.written_back_offset =
+        std::min(progress_.written_back_offset + kMebibyte, progress_.end_offset);
+    if (progress_.end_offset - progress_.written_back_offset < 16 * kMebibyte &&
+        progress_.written_back_offset - progress_.checkpoint_offset >= 64 * kMebibyte) {
+      progress_.checkpoint_offset = progress_.written_back_offset;
+    }
+    const uint64_t old_offset = progress_.end_offset;
+    progress_.end_offset = std::max(old_offset, limit_.update_limit(progress_));
+    return progress_.end_offset - old_offset;
+  }
+
+  WriteLimit limit_;
+  WriteLimit::Progress progress_{.capacity = 512 * kMebibyte};
+};
+
+TEST_F(WriteLimitTest, ALastingOverloadAdvancesAtThePaceOfWriteback) {
+  EXPECT_EQ(run_step(), 256 * kMebibyte);
+  for (int step = 0; step < 400; ++step) ASSERT_GE(run_step(), kMebibyte / 4) << step;
+  for (int step = 0; step < 2000; ++step) ASSERT_EQ(run_step(), kMebibyte) << step;
+}
+
+TEST_F(WriteLimitTest, IdleTimeAdmitsAnotherBurst) {
+  for (int step = 0; step < 1000; ++step) run_step();
+  progress_.checkpoint_offset = progress_.written_back_offset = progress_.end_offset;
+  limit_.add_idle_time(std::chrono::seconds{1});
+  EXPECT_EQ(run_step(), 256 * kMebibyte);
+}
+
+}  // namespace
+}  // namespace rangefs
