@@ -117,6 +117,11 @@ TEST_F(LocalUserTest, ExternalAddressOfThisHostIsLocalAndOtherHostsAreNot) {
         "ip link set lo up; ip link add veth0 type veth peer name veth1; "
         "ip link set veth0 up; ip link set veth1 up; ip address add 192.0.2.1/24 dev veth0; "
         "ip address add 2001:db8::1/64 dev veth0 nodad");
+    // The kernel adds the route from a work queue. An earlier connection fails with EHOSTUNREACH.
+    ASSERT_TRUE(wait_until([] {
+      return run_command({"ip", "-6", "route", "show", "table", "local", "2001:db8::1"})
+          .output.starts_with("local ");
+    }));
     for (const char* host : {"192.0.2.1", "2001:db8::1"}) {
       const UniqueFd listener = listen_on({.host = host}).value();
       const UniqueFd socket = run_as_clerk(
