@@ -598,6 +598,7 @@ An entry describes the code of its time. `scripts/index-journal` generates this 
 - [The manual contradicted itself in six places (10.5)](bugs/testing/contradictions-in-the-manual.md)
 - [A test removed a history before any checkpoint referred to it (10.6)](bugs/testing/history-repair-test-race.md)
 - [Tests took a standby that is in sync for a complete copy](bugs/testing/in-sync-was-taken-for-complete.md)
+- [A test connected before its IPv6 address had a route](bugs/testing/ipv6-route-came-after-the-connection.md)
 - [A test of the load generator depended on the speed of its host (10.6)](bugs/testing/load-test-update-count.md)
 - [The needless election of a slow primary's successor (10.1, fixed)](bugs/testing/needless-election-in-the-group-model.md)
 - [The simulator reported an allowed order of two concurrent writes (11.7)](bugs/testing/oracle-read-across-restart.md)

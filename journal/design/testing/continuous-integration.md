@@ -29,7 +29,8 @@ The sum, without the previous release's build, is about 42,000 s, or 22 minutes 
 | Unity builds for the sanitizers only | Not tried. A clash of two file-local names would then fail only in CI. |
 | Build only the previous release, and test older data with fixtures | Two builds fewer. Used. |
 | Compilers at idle priority on all cores | Packs best, but their writes and memory traffic still reach the tests. Not used. |
-| **Separate cores for compilers and for tests on real time** | Used. Only the linter and the packages run at idle priority. |
+| Separate cores for compilers and for tests on real time | Used at first. 24 tests then shared 12 cores, and the compilers' writes and memory traffic still reached them. Two of three cold runs failed, with three races. |
+| **The tests on real time in a phase of their own, with a core for each** | Used. Only the linter and the packages run at idle priority. |
 | **Namespaces and a tmpfs for each test** | Used. The fault cases, slow ones included, take 340 s beside the other suites. |
 
 A mount namespace for each test is also needed for correctness. A fault case's namespace copies every mount that exists at its start, so it would keep
