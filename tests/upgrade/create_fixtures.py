@@ -17,7 +17,12 @@ from pathlib import Path
 import release_fixtures
 from release_fixtures import RELEASES, get_archive_path
 
-sys.path += [str(Path(__file__).parents[1] / "faults" / name) for name in ("operator", "wire")]
+if len(sys.argv) < 3:
+    sys.exit(__doc__)
+# The harness reads the build directory when it is imported.
+CHECKOUT = os.path.abspath(sys.argv[2])
+os.environ["RANGEFS_BUILD_DIRECTORY"] = CHECKOUT + "/build"
+sys.path += [str(Path(__file__).parents[1] / "faults" / name) for name in ("", "operator", "wire")]
 import nfs_client  # noqa: E402
 import operator_harness  # noqa: E402
 import wire_format as wire  # noqa: E402
@@ -161,6 +166,24 @@ def create_restore_marks(workspace, release, output):
     server.stop(signal.SIGKILL)
 
 
+def create_acls_and_quotas(workspace, release, output):
+    """In `store` and `backup`, /books has a quota of 10 files, and /books/ledger has an ACL and the
+    attribute user.reviewer. The store was killed, and has the retained snapshot "closed".
+    """
+    server = make_server(workspace, release, output / "store").start()
+    Agent(workspace, release).run_source(
+        f"client = rangefs.Client('{server.address}'); client.make_directory('/books');"
+        "client.open('/books/ledger', 'x+').close();"
+        "client.set_acl('/books/ledger', 'user::rw-,group::---,group:600:r--,other::---');"
+        "client.set_extended_attribute('/books/ledger', 'user.reviewer', b'kim')"
+    )
+    server.run_command("admin", "set-quota", "/books", "--files", "10", check=True)
+    server.run_command("admin", "create-snapshot", "closed", check=True)
+    server.run_command("admin", "retain-snapshot", "closed", "--until", "2050-12-31", check=True)
+    server.run_command("backup", output / "backup", check=True)
+    server.stop(signal.SIGKILL)
+
+
 def create_wildcard_record(workspace, release, output):
     """In `store`, only a user has /ledger open, and a clerk has a wildcard record, which 0.3.0
     keeps for 2 s after a handoff. `owners.json` names the user, a desktop and the clerk.
@@ -224,6 +247,7 @@ RECIPES = {
     "files": ([*RELEASES, FORMAT_5_BUILD], create_files),
     "client-records": ([*RELEASES, FORMAT_5_BUILD], create_client_records),
     "member": ([*RELEASES, FORMAT_5_BUILD], create_member),
+    "acls-and-quotas": (["0.5.0"], create_acls_and_quotas),
     "restore-marks": (["0.4.0"], create_restore_marks),
     "wildcard-record": (["0.3.0"], create_wildcard_record),
     "imported-ledger": (["0.1.0", "0.2.0"], create_imported_ledger),
@@ -246,7 +270,7 @@ def write_archive(directory, archive_path):
 
 
 def main():
-    release, checkout, *names = sys.argv[1:]
+    release, _, *names = sys.argv[1:]
     # The servers use fixed ports, and the fixtures contain the host name.
     if os.getpid() != 1:
         options = "--net --uts --mount --pid --kill-child --mount-proc".split()
@@ -257,8 +281,7 @@ def main():
         shell=True,
         check=True,
     )
-    os.environ["RANGEFS_" + release.replace(".", "_")] = checkout
-    os.environ["RANGEFS_BUILD_DIRECTORY"] = checkout + "/build"
+    os.environ["RANGEFS_" + release.replace(".", "_")] = CHECKOUT
     os.umask(0)
     for name, (releases, create_fixture) in RECIPES.items():
         if release not in releases or (names and name not in names):

@@ -3,7 +3,7 @@ import subprocess
 from pathlib import Path
 
 DIRECTORY = Path(__file__).resolve().parent / "fixtures"
-RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0")
+RELEASES = ("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0")
 KERNEL_CLIENT_OWNER = b"Linux NFSv4.2 desktop"
 KERNEL_CLIENT_VERIFIER = b"boot-one"
 KERNEL_CLIENT_UID = 1000

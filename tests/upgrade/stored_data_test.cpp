@@ -83,7 +83,7 @@ class FixtureTest : public TransferTest {
 class ReleaseTest : public FixtureTest, public testing::WithParamInterface<std::string> {};
 
 INSTANTIATE_TEST_SUITE_P(Releases, ReleaseTest,
-                         testing::Values("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0.dev5"),
+                         testing::Values("0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0.dev5", "0.5.0"),
                          [](const auto& info) {
                            return absl::StrReplaceAll(info.param, {{".", "_"}});
                          });
@@ -230,6 +230,25 @@ TEST_F(FixtureTest, TheRestoreMarksOfVersion4StayInItsStoreAndItsBackup) {
     fs::remove_all(output_);
     const auto store = upgrade_store(path);
     EXPECT_TRUE(store->find_row<RestoreMarkRow>({*store->lookup_name(kRootFileId, "ledger")}));
+  }
+}
+
+TEST_F(FixtureTest, TheAclsAndQuotasOfVersion6StayInItsStoreAndItsBackup) {
+  extract_fixture("0.5.0", "acls-and-quotas");
+  const fs::path restored = directory_.get_path("restored");
+  run_rangefs(0, {"restore", directory_.get_path("backup"), "--data-dir", restored});
+  for (const fs::path& path : {data_, restored}) {
+    SCOPED_TRACE(path);
+    const auto store = upgrade_store(path);
+    const FileId books_id = store->lookup_name(kRootFileId, "books").value();
+    const FileId ledger_id = store->lookup_name(books_id, "ledger").value();
+    EXPECT_EQ(store->get_metadata(ledger_id)->acls.access_acl,
+              Acl::parse_text("user::rw-,group::---,group:600:r--,other::---").value());
+    EXPECT_EQ(store->get_extended_attributes(ledger_id), (ExtendedAttributes{{"reviewer", "kim"}}));
+    EXPECT_THAT(store->list_quotas(),
+                ElementsAre(AllOf(Field(&Quota::limits, QuotaLimits{.max_files = 10}),
+                                  Field(&Quota::usage, QuotaUsage{.file_count = 2}))));
+    EXPECT_THAT(store->list_rows<SnapshotRetentionRow>(), SizeIs(path == data_ ? 1 : 0));
   }
 }
 
