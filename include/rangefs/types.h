@@ -382,8 +382,8 @@ struct ClientOptions {
   bool serves_other_processes = false;
   /// The most file data to cache, in bytes. Memory is allocated only as the cache fills.
   size_t cache_size = kDefaultCacheSize;
-  /// In a cluster, connects to every replica group at once, so that the first use of a volume costs
-  /// no more than a later one. Otherwise that happens at the first open in a second group.
+  /// In a cluster, connects to all groups at once, which speeds up first opens but costs sockets.
+  /// Set it for bursts over many volumes. See journal/design/cluster/first-use-of-a-volume.md.
   bool connects_to_all_groups = false;
   /// False is for a caller that checks permissions by the mode alone. It then gets no ACLs, and for
   /// a file with one, a mode that allows no more. The server enforces ACLs either way.

@@ -32,7 +32,7 @@ struct ServeSettings {
   bool root_squash = true;
   bool delegations = true;
   bool range_delegations = true;
-  bool delegate_to_all_clients = false;
+  bool delegate_to_all_clients = false;  ///< See `NfsServerOptions::delegates_to_all_clients`.
   std::filesystem::path mount;
   bool mount_shared_mappings = false;  ///< See `MountOptions::allows_shared_mappings`.
   std::string monitor;
@@ -41,6 +41,8 @@ struct ServeSettings {
   std::filesystem::path tls_key;
   std::filesystem::path tls_ca;
   std::filesystem::path tls_crl;
+  /// Admits only TCP clients that have a certificate. It is off because those must be issued first.
+  /// Turn it on unless the network is trusted. See journal/design/access/tls-cost.md.
   bool require_tls = false;
   std::vector<std::string> trusted_users;
   std::vector<std::string> monitor_users;

@@ -91,10 +91,19 @@ tl::expected<MountOptions, std::string> parse_mount_options(
     } else if (name == "mount_key") {
       result.mount_key_path = make_absolute(value);
     } else if (option == "all_groups") {
+      // Gain: the first open in a second group takes 1 round trip, not up to 18. It is off because
+      // it costs each group a connection. Turn it on for jobs that use many volumes in a burst.
+      // See journal/design/cluster/first-use-of-a-volume.md.
       result.client.connects_to_all_groups = true;
     } else if (option == "acl" || option == "noacl") {
+      // `noacl` saves a FUSE request of about 13 microseconds for each path component that the
+      // caller does not own. It is off because named ACL entries then grant nothing on this mount.
+      // Turn it on where no ACL names the mount's users. See journal/design/mount/acls.md.
       result.client.reports_acls = option == "acl";
     } else if (option == "nodelegations") {
+      // Gain: a paused virtual machine grants no local lock after its lease. It is off because each
+      // lock then takes a round trip. Turn it on where the machine's clocks can stop for a lease.
+      // See journal/bugs/client/grants-without-a-valid-clock.md.
       result.client.use_delegations = false;
     } else if (option == "shared_mappings") {
       result.allows_shared_mappings = true;

@@ -45,9 +45,9 @@ struct GroupMemberOptions {
   /// A member can follow a primary of its own or of a lower version. See `may_serve`.
   uint32_t protocol_version = 1;
   GroupTiming timing;
-  /// As primary, commit on all voters and not on a majority. The group then survives the loss of
-  /// all disks but one, and a single voter can take over. It is off because the slowest voter
-  /// delays every commit. See journal/design/replication/commit-on-a-majority.md.
+  /// As primary, commit on all voters, not on a majority, so that one voter can take over. It is
+  /// off because the slowest voter delays every commit. Turn it on to survive the loss of all disks
+  /// but one. See journal/design/replication/commit-on-a-majority.md.
   bool commits_on_all = false;
   Duration previous_lease{};  ///< The longest that an earlier process may still have outstanding.
 };
