@@ -2,7 +2,9 @@
 
 `design/` has one entry for each key decision, with the options, their numbers and what failed.
 `measurements/` has the runs behind the manual's figures, and `bugs/` the cause and fix of each bug.
-An entry describes the code of its time. `scripts/index-journal` generates this page.
+An entry describes the code of its time. The commits that it cites between c42fb8ad and d76fb8c7
+were squashed into d76fb8c7, and are not in the history.
+`scripts/index-journal` generates this page.
 
 ## design/access
 
