@@ -1,12 +1,15 @@
 """TCP ports on loopback."""
 
+import itertools
 import socket
+
+# Below the ephemeral range, so that the kernel assigns none of them to another socket.
+UNUSED_PORTS = itertools.count(24000)
 
 
 def find_free_port():
-    with socket.socket() as listener:
-        listener.bind(("127.0.0.1", 0))
-        return listener.getsockname()[1]
+    """Each call returns another port. Precondition: the test has its own network namespace."""
+    return next(UNUSED_PORTS)
 
 
 def is_listening(port):

@@ -1,20 +1,46 @@
 """A temporary directory with the processes and mounts of one test."""
 
 import contextlib
+import glob
 import os
 import pathlib
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
 
 from common.programs import PROGRAM
-from common.waiting import wait_until
+from common.waiting import poll_until, wait_until
 
 
 def is_mounted(path):
     """Sends no request to the mount, which may be stopped."""
     return f" {path} " in pathlib.Path("/proc/self/mounts").read_text()
+
+
+def has_active_thread(process_id):
+    """A thread in an uninterruptible wait does not count, because it cannot stop during it."""
+    for path in glob.glob(f"/proc/{process_id}/task/*/stat"):
+        with contextlib.suppress(OSError):
+            if pathlib.Path(path).read_bytes().rpartition(b") ")[2][:1] in (b"R", b"S"):
+                return True
+    return False
+
+
+def pause_process(process_id):
+    """After SIGSTOP, all threads keep running until the one that got the signal is scheduled."""
+    os.kill(process_id, signal.SIGSTOP)
+    poll_until(lambda: not has_active_thread(process_id), timeout=10, interval=0.001)
+
+
+class ChildProcess(subprocess.Popen):
+    def send_signal(self, signal_number):
+        """With SIGSTOP, returns once the process has stopped."""
+        if signal_number == signal.SIGSTOP and self.poll() is None:
+            pause_process(self.pid)
+        else:
+            super().send_signal(signal_number)
 
 
 class Workspace:
@@ -38,7 +64,7 @@ class Workspace:
             if log_name:
                 log = stack.enter_context(open(self.get_path(f"{log_name}.log"), "ab"))
                 options = {"stdout": log, "stderr": log, **options}
-            self.child_processes.append(subprocess.Popen(list(map(str, command)), **options))
+            self.child_processes.append(ChildProcess(list(map(str, command)), **options))
         return self.child_processes[-1]
 
     def spawn_etcd(self, client_url="http://127.0.0.1:2379"):
