@@ -556,6 +556,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [The resend window refused the writes of new opens (9.19)](bugs/state/resend-window-refused-new-opens.md)
 - [A restart forgot a kernel client's pending changes, and a parked OPEN was none](bugs/state/restart-forgot-pending-kernel-changes.md)
 - [A restart undid a revocation (2.1)](bugs/state/revocation-undone-by-restart.md)
+- [A pause of the server failed the waiter of a silent holder](bugs/state/server-pause-failed-a-waiter.md)
 - [Two holders after a shorter lease and two restarts (2.4)](bugs/state/shortened-lease-overlap.md)
 - [Two ways to truncate had the wrong checks (2.12)](bugs/state/truncation-checks.md)
 - [A crash removed a directory that another client had seen (11.4)](bugs/state/undurable-directory-entry.md)

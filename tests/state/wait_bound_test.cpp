@@ -117,6 +117,23 @@ TEST_F(WaitBoundTest, TheReportedAgeOfACallCountsTowardItsWait) {
   EXPECT_EQ(server->get_statistics().overdue_recalls, 0);
 }
 
+TEST_F(WaitBoundTest, APauseOfTheServerDoesNotFailTheWaiterOfASilentHolder) {
+  clerk_.call_server(ExtensionsArgs{});
+  const TimePoint start_time = now;
+  Status status = Status::kDelay;
+  while (status == Status::kDelay && now < start_time + 3 * kLease) {
+    const auto age_ms = static_cast<uint32_t>((now - start_time) / 1ms);
+    const uint32_t xid =
+        clerk_.send_request(SetCallAgeArgs{age_ms}, PutFhArgs{first_.filehandle}, make_probe());
+    if (age_ms == 0) now += 1s;  // Without a tick.
+    while (!clerk_.has_reply(xid)) advance_time(kStep);
+    status = clerk_.get_reply(xid).status;
+  }
+  EXPECT_EQ(status, Status::kOk);
+  EXPECT_GE(now - start_time, kLease + 1s);
+  EXPECT_LE(now - start_time, kMaxWait + 1s);
+}
+
 TEST_F(WaitBoundTest, ACallOfAnyAgeGetsTheAnswerOfAResponsiveHolder) {
   const uint32_t xid =
       clerk_.send_request(SetCallAgeArgs{UINT32_MAX}, PutFhArgs{first_.filehandle}, make_probe());

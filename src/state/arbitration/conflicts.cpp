@@ -45,8 +45,8 @@ Status wait_for_recall(Compound& compound, FileState& file, FileUse use, LockRan
     begin_recall(context, file, *delegation, range);
     if (delegation->recall->is_overdue) return Status::kIo;
     compound.call_start_time = std::min(compound.call_start_time, now);
-    deadline = std::min(deadline, get_call_deadline(context.server, *delegation->recall, range,
-                                                    compound.call_start_time));
+    deadline = std::min(
+        deadline, get_call_deadline(context, *delegation->recall, range, compound.call_start_time));
     blocker_serials.push_back(delegation->client->serial);
     if (compound.wait_kind != WaitKind::kHandoff) {
       compound.wait_kind =

@@ -270,12 +270,17 @@ void begin_recall(EventContext& context, FileState& file, const Delegation& dele
   add_recalled_range(context, file, delegation, {range.first & ~kMask, range.last | kMask});
 }
 
-LeaseTime get_call_deadline(const ServerState& server, const Recall& recall, LockRange range,
+LeaseTime get_call_deadline(const EventContext& context, const Recall& recall, LockRange range,
                             LeaseTime call_start_time) {
+  const ServerState& server = context.server;
   const auto recalled = std::ranges::find_if(
       recall.ranges, [&](const RecalledRange& entry) { return entry.range.contains(range); });
   const Duration margin = get_silence_margin(server);
-  if (recalled->start_lease_time <= call_start_time + margin) return kNever;
+  // A retry reports its age in real time, which includes the pauses that lease time omits.
+  const Duration real_age = context.now - recalled->start_time;
+  const Duration lease_age = server.get_lease_time() - recalled->start_lease_time;
+  const Duration pause_duration = std::max(real_age - lease_age, Duration{});
+  if (recalled->start_lease_time <= call_start_time + pause_duration + margin) return kNever;
   // Even a call that has used up its lease period gets the answer of a responsive holder.
   return std::max(call_start_time + server.options.lease, recalled->start_lease_time) + margin;
 }

@@ -18,7 +18,7 @@ void begin_recall(EventContext& context, FileState& file, const Delegation& dele
 /// When a call that has waited since `call_start_time` must stop waiting for the recall of `range`.
 /// kNever if that recall is as old as the call, so that its own bound ends the wait.
 /// Precondition: `begin_recall` of `range`.
-LeaseTime get_call_deadline(const ServerState& server, const Recall& recall, LockRange range,
+LeaseTime get_call_deadline(const EventContext& context, const Recall& recall, LockRange range,
                             LeaseTime call_start_time);
 
 /// Recalls every delegation of the file. These recalls revoke a holder whose lease has expired.
