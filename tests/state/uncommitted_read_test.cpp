@@ -77,5 +77,68 @@ TEST_F(UncommittedReadTest, AClientWaitsForItsStableWritesButNotForItsUnstableOn
   is_disk_stalled = false;
 }
 
+TEST_F(UncommittedReadTest, AttributesWaitForAChangeOfTheSizeOrMode) {
+  const GetAttrArgs query{{Attr::kSize, Attr::kMode}};
+  EXPECT_TRUE(is_read_delayed(WriteArgs{.offset = kFileSize, .data = "n"}, query));
+  for (const Attr attribute : {Attr::kSize, Attr::kMode}) {
+    const Attributes attributes{.mask = {attribute}, .size = kRecordSize, .mode = 0664};
+    const std::string values = encode_attribute_values(attributes);
+    EXPECT_TRUE(is_read_delayed(SetAttrArgs{.attributes = {attributes.mask, values}}, query));
+  }
+}
+
+TEST_F(UncommittedReadTest, AttributesWaitForAnExtensionThatAnOverwriteFollows) {
+  is_disk_stalled = true;
+  writer_.send_request(put_file_, WriteArgs{.offset = kFileSize, .data = "n"});
+  EXPECT_TRUE(is_read_delayed(WriteArgs{.data = "n"}, GetAttrArgs{{Attr::kSize}}));
+}
+
+TEST_F(UncommittedReadTest, AttributesLeaveOutPendingOverwritesWithoutAWait) {
+  const GetAttrArgs query{{Attr::kSize, Attr::kTimeMetadata, Attr::kTimeModify}};
+  const auto get_values = [](const Reply& reply) {
+    return encode_attribute_values(reply.get_result<Attributes>(Op::kGetAttr));
+  };
+  const std::string durable_values = get_values(reader_.call_server(put_file_, query));
+  is_disk_stalled = true;
+  uint32_t write_xid = 0;
+  for (const uint64_t offset : {0, 1}) {
+    advance_time(std::chrono::milliseconds{20});
+    write_xid = writer_.send_request(put_file_, WriteArgs{.offset = offset, .data = "n"}, query);
+    const uint32_t query_xid = reader_.send_request(put_file_, query);
+    ASSERT_TRUE(reader_.has_reply(query_xid));
+    EXPECT_EQ(get_values(reader_.get_reply(query_xid)), durable_values);
+  }
+  is_disk_stalled = false;
+  const std::string written_values = get_values(writer_.get_reply(write_xid));
+  EXPECT_NE(written_values, durable_values);
+  EXPECT_EQ(get_values(reader_.call_server(put_file_, query)), written_values);
+}
+
+TEST_F(UncommittedReadTest, AListingWaitsForTheSizesOfItsFiles) {
+  is_disk_stalled = true;
+  writer_.send_request(put_file_, WriteArgs{.offset = kFileSize, .data = "n"});
+  const auto is_delayed = [&](Attr attribute) {
+    return !reader_.has_reply(
+        reader_.send_request(PutRootFhArgs{}, ReadDirArgs{.max_size = 4096, .mask = {attribute}}));
+  };
+  EXPECT_FALSE(is_delayed(Attr::kFileid));
+  EXPECT_TRUE(is_delayed(Attr::kSize));
+  is_disk_stalled = false;
+}
+
+TEST_F(UncommittedReadTest, OnlyOtherClientsWaitForTheAttributesOfAnUnstableWrite) {
+  TestClient& library = add_client("library", 1000, /*is_library=*/true);
+  const OpenFile file = library.open_file("delegated");
+  ASSERT_TRUE(file.delegation);
+  const PutFhArgs put_file{file.filehandle};
+  const GetAttrArgs query{{Attr::kSize, Attr::kTimeModify}};
+  is_disk_stalled = true;
+  library.send_request(put_file, WriteArgs{*file.delegation, 0, Stability::kFileSync, "nn"});
+  EXPECT_TRUE(library.has_reply(library.send_request(
+      put_file, WriteArgs{*file.delegation, 2, Stability::kUnstable, "n"}, query)));
+  EXPECT_FALSE(reader_.has_reply(reader_.send_request(put_file, query)));
+  is_disk_stalled = false;
+}
+
 }  // namespace
 }  // namespace rangefs::nfs

@@ -154,6 +154,14 @@ struct RecordLease {
   TimePoint expiry;
 };
 
+/// See state/arbitration/durable_attributes.h.
+struct Overwrite {
+  LogPosition position = 0;
+  LogPosition previous_change = 0;
+  WriteTimes previous_times;
+  uint64_t previous_space_used = 0;
+};
+
 /// The locking state of one file. Exists only while it is needed. All fields are guarded by
 /// `mutex`.
 struct FileState {
@@ -177,6 +185,7 @@ struct FileState {
   /// 0 if the last change was stable.
   uint64_t unstable_client_serial = 0;
   LogPosition unstable_start_position = 0;
+  std::vector<Overwrite> overwrites;  ///< In log order. The next one removes those that are durable.
   /// Until `append_deadline`, appends wait for the next part of this client's. 0 if there is none.
   uint64_t appending_client_serial = 0;
   LeaseTime append_deadline{};

@@ -2,6 +2,7 @@
 
 #include "state/access/access_events.h"
 #include "state/arbitration/conflicts.h"
+#include "state/arbitration/durable_attributes.h"
 #include "state/arbitration/record_leases.h"
 #include "state/delegation/delegations.h"
 #include "state/linux_compat/kernel_client_guard.h"
@@ -101,6 +102,12 @@ NfsResult<LogPosition> WriteMutation::change_store(Store& store) {
   return last_position;
 }
 
+bool WriteMutation::is_stable_overwrite(ByteSpan part) const {
+  return !is_unstable_ && part.end - part.offset == data_.size() &&
+         part.end <= request_.metadata.size &&
+         !get_mode_after_write(compound_.caller, request_.metadata);
+}
+
 NfsResult<LogPosition> WriteMutation::store_part(Store& store, ByteSpan part) {
   std::optional<WriteTimes> times;
   if (compound_.resend_times) times = merge_times(request_.metadata, *compound_.resend_times);
@@ -108,6 +115,9 @@ NfsResult<LogPosition> WriteMutation::store_part(Store& store, ByteSpan part) {
       store.write_file(request_.file.id, part.offset,
                        data_.substr(part.offset - args_.offset, part.end - part.offset),
                        compound_.get_call_record(), times ? &*times : nullptr);
+  if (position && is_stable_overwrite(part)) {
+    record_overwrite(compound_, request_.file, request_.metadata, *position);
+  }
   if (position || position.error() != StoreError::kWouldBlock) return convert_result(position);
   if (!try_reserve_memory(compound_)) return Failure{Status::kDelay};
   store.queue_write(request_.file.id, {args_.offset, data_.size()}, make_wake_callback(compound_));

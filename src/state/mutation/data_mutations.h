@@ -45,6 +45,8 @@ class WriteMutation final : public DataMutation {
   Status wait_for_conflicts() override;
   MutationEffects plan_effects() override;
   NfsResult<LogPosition> change_store(Store& store) override;
+  /// Whether `part` is the whole write, is stable, and changes neither the size nor the mode.
+  [[nodiscard]] bool is_stable_overwrite(ByteSpan part) const;
   NfsResult<LogPosition> store_part(Store& store, ByteSpan part);
 
   const nfs::WriteArgs& args_;

@@ -1,5 +1,6 @@
 // GETATTR, VERIFY, NVERIFY, SETATTR and ACCESS.
 
+#include "state/arbitration/durable_attributes.h"
 #include "state/linux_compat/attribute_queries.h"
 #include "state/operations/attributes.h"
 #include "state/operations/operations.h"
@@ -24,6 +25,7 @@ NfsResult<nfs::Attributes> query_current_attributes(Compound& compound, const Bi
   }
   RANGEFS_ASSIGN_OR_RETURN(file, stored);
   RANGEFS_RETURN_IF_ERROR(query_delegation_holders(compound, mask, {&file, 1}));
+  select_durable_attributes(compound, mask, file);
   return get_attributes(compound, file, mask);
 }
 

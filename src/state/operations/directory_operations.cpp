@@ -1,6 +1,7 @@
 // CREATE, LINK, REMOVE, RENAME, READDIR and READLINK.
 
 #include "state/access/authorization.h"
+#include "state/arbitration/durable_attributes.h"
 #include "state/linux_compat/attribute_queries.h"
 #include "state/model/filehandles.h"
 #include "state/mutation/name_mutations.h"
@@ -176,6 +177,7 @@ Status execute_operation(Compound& compound, const nfs::ReadDirArgs& args) {
   RANGEFS_RETURN_IF_ERROR(query_delegation_holders(compound, page.mask, files));
   return reply_directory_page(
       compound, page, files.size(), entries.size() < page.max_count, [&](size_t index) {
+        select_durable_attributes(compound, page.mask, files[index]);
         return ListedEntry{listed_entries[index]->cookie, listed_entries[index]->name,
                            get_attributes(compound, files[index], page.mask)};
       });

@@ -1,6 +1,7 @@
 // LEASE_ENTRIES (docs/protocol.md).
 
 #include "state/access/authorization.h"
+#include "state/arbitration/io_access.h"
 #include "state/model/filehandles.h"
 #include "state/operations/attributes.h"
 #include "state/operations/operations.h"
@@ -37,6 +38,8 @@ std::optional<FileMetadata> lease_entry(Compound& compound, const FileMetadata& 
       !server.entry_leases.try_add_file(serial, file->id, now)) {
     return std::nullopt;
   }
+  // The end of a pending overwrite would not recall the lease.
+  compound.require_durable(get_read_dependency(compound, *file, metadata->change));
   return *metadata;
 }
 
