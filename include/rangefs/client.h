@@ -103,6 +103,9 @@ class File {
                               LockOwner owner, Callback<void> callback) const;
   void commit_async(Callback<void> callback) const;
   void set_size_async(uint64_t size, Callback<Attributes> callback) const;
+  /// As `set_size_async`, but fails with kCancelled unless the file already has `size`. It changes
+  /// no times on a server of another kind, or of release 0.4.0.
+  void confirm_size_async(uint64_t size, Callback<Attributes> callback) const;
   void allocate_async(Range range, Callback<void> callback) const;
   void deallocate_async(Range range, Callback<void> callback) const;
   /// Copies the first bytes of `source_range` to `offset`, within the server, and passes their
@@ -291,6 +294,10 @@ class Client {
   /// that no client has open for writing. Fails with EOPNOTSUPP if the server grants no such lease.
   void lease_entries_async(const Handle& directory, std::vector<std::string> names,
                            const Caller& caller, Callback<LeasedEntries> callback);
+  /// Fails with EACCES unless `name` leads to `file`. Needs no permission to search `directory`.
+  /// Always fails on a server of another kind, or of release 0.4.0.
+  void confirm_entry_async(const Handle& directory, std::string_view name, const Handle& file,
+                           const Caller& caller, Callback<Node> callback);
   /// Whether `name` leads to another replica group. Does not wait for that group.
   void test_referral_async(const Handle& directory, std::string_view name, const Caller& caller,
                            Callback<bool> callback);

@@ -570,6 +570,13 @@ void Client::lease_entries_async(const Handle& directory, std::vector<std::strin
   });
 }
 
+void Client::confirm_entry_async(const Handle& directory, std::string_view name, const Handle& file,
+                                 const Caller& caller, Callback<Node> callback) {
+  start_on_handle(*driver_, directory, std::move(callback), [&](CoreState& core, auto done) {
+    confirm_entry(core, directory, std::string{name}, file, caller, std::move(done));
+  });
+}
+
 void Client::test_referral_async(const Handle& directory, std::string_view name,
                                  const Caller& caller, Callback<bool> callback) {
   start_on_handle(*driver_, directory, std::move(callback),

@@ -296,6 +296,12 @@ void File::set_size_async(uint64_t size, Callback<Attributes> callback) const {
   });
 }
 
+void File::confirm_size_async(uint64_t size, Callback<Attributes> callback) const {
+  call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
+    core.execute(now, [&](CoreState& state) { confirm_size(state, open_file_->open, size, done); });
+  });
+}
+
 Result<void> File::allocate(Range range) const {
   return call_blocking<void>(open_file_, bind_request(open_file_, allocate_range, range));
 }

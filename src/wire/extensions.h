@@ -32,11 +32,13 @@ inline constexpr Features kFeatureWitness = Features{1} << 40;
 inline constexpr Features kFeatureAcls = Features{1} << 42;
 /// The change leases of change_types.h. Only a mount asks for it, with kFeatureChangeReports.
 inline constexpr Features kFeatureChangeLeases = Features{1} << 47;
+/// kNameConfirmSize and kNameConfirmEntry (name_types.h).
+inline constexpr Features kFeatureConfirmations = Features{1} << 45;
 
 /// All that this build implements.
-inline constexpr Features kAllFeatures = kExtensionsVersion1 | kFeatureProcessRevocation |
-                                         kFeatureReferralList | kFeatureChangeReports |
-                                         kFeatureWitness | kFeatureAcls | kFeatureChangeLeases;
+inline constexpr Features kAllFeatures =
+    kExtensionsVersion1 | kFeatureProcessRevocation | kFeatureReferralList | kFeatureChangeReports |
+    kFeatureWitness | kFeatureAcls | kFeatureChangeLeases | kFeatureConfirmations;
 
 constexpr bool has_extensions(Features features) {
   return (features & kExtensionsVersion1) == kExtensionsVersion1;

@@ -18,7 +18,11 @@ inline constexpr uint32_t kNameDryRun = 16;
 /// OPEN may turn out to be unneeded. It fails with NFS4ERR_DELAY instead of
 /// recalling, revoking or waiting for anyone, and its refusal is not audited.
 inline constexpr uint32_t kNameSpeculativeOpen = 32;
-inline constexpr uint32_t kAllNameFlags = 63;
+/// SETATTR of a size fails with NFS4ERR_NOT_SAME unless the file already has that size.
+inline constexpr uint32_t kNameConfirmSize = 64;
+/// LOOKUP needs no search permission, and fails with NFS4ERR_ACCESS unless it finds the saved file.
+inline constexpr uint32_t kNameConfirmEntry = 128;
+inline constexpr uint32_t kAllNameFlags = 255;
 
 /// Sets kName* bits for the rest of the compound. It has no result.
 struct SetNameFlagsArgs {

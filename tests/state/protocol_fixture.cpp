@@ -11,6 +11,7 @@ namespace {
 void skip_result(XdrReader& reader, Op op, Reply& reply) {
   if (op == Op::kSequence) reply.status_flags = reader.read_value<SequenceResult>().status_flags;
   if (op == Op::kOpen) reader.read_value<OpenResult>();
+  if (op == Op::kWrite) reader.read_value<WriteResult>();
   if (op == Op::kResumeSession) reader.read_value<ResumeSessionResult>();
   if (op == Op::kLock || op == Op::kLockU || op == Op::kClose) reader.read_value<Stateid>();
 }

@@ -69,7 +69,7 @@ void recover_node(CoreState& core, Node node, const EncodedCredentials& credenti
 void submit_setattr(CoreState& core, const MutationToken& token, const std::string& handle,
                     const OpenReference& open, const AttributeChanges& changes,
                     const EncodedCredentials& credentials, Callback<Attributes> callback,
-                    const Request* parent = nullptr) {
+                    const Request* parent = nullptr, uint32_t name_flags = 0) {
   FileState* file = core.find_file(handle);
   FilePin pin = file != nullptr ? FilePin{core, file->shared_from_this()} : FilePin{};
   const Range changed_range = changes.size ? Range{*changes.size} : Range{0, 0};
@@ -83,8 +83,8 @@ void submit_setattr(CoreState& core, const MutationToken& token, const std::stri
     if (changes.size) callback = keep_writes_stable(*file, std::move(callback));
   }
   auto submit = [&core, handle, open, credentials, pin, values = AttributeValues{changes},
-                 size = changes.size, changed_range, parent, token, may_send = changes.may_send,
-                 callback = std::move(callback)]() mutable {
+                 size = changes.size, changed_range, parent, name_flags, token,
+                 may_send = changes.may_send, callback = std::move(callback)]() mutable {
     const uint64_t write_serial = pin.get() != nullptr ? pin->uncommitted.last_serial : 0;
     const auto invalidate_cache = [&core, handle, changed_range] {
       FileState* changed_file = core.find_file(handle);
@@ -94,17 +94,19 @@ void submit_setattr(CoreState& core, const MutationToken& token, const std::stri
     const auto ticket = std::make_shared<AttributeTicket>();
     auto& request = submit_change<Attributes>(
         core, token, credentials,
-        [&core, handle, open, values, ticket](CallBuilder& builder,
-                                              const MutationToken& permission) {
+        [&core, handle, open, values, ticket, name_flags](CallBuilder& builder,
+                                                          const MutationToken& permission) {
           ticket->begin_attempt(core, core.find_file(handle), /*changes_namespace=*/true);
           const nfs::Stateid stateid = open ? open->file->open_stateid : nfs::kAnonymousStateid;
+          if (name_flags != 0) builder.add_operations(nfs::SetNameFlagsArgs{name_flags});
           builder.add_operations(PutFhArgs{handle});
           permission.add_operation(builder, nfs::SetAttrArgs{stateid, values.get_view()});
           builder.add_operations(make_getattr(core));
         },
-        [&core, handle, ticket, invalidate_cache, file = pin.get(), write_serial](Reply& reply) {
+        [&core, handle, ticket, invalidate_cache, file = pin.get(), write_serial,
+         name_flags](Reply& reply) {
           nfs::Bitmap attributes_set;
-          reply.skip_results(1);
+          reply.skip_results(name_flags != 0 ? 2 : 1);
           const bool is_set = reply.take_result(attributes_set);
           if (FileState* changed_file = core.find_file(handle)) {
             ticket->finish_attempt(core, *changed_file, peek_attributes(reply), invalidate_cache);
@@ -137,6 +139,20 @@ void submit_setattr(CoreState& core, const MutationToken& token, const std::stri
       core.session.is_server_rangefs() && !changes.size && (changes.mode || changes.modify_time);
   if (file != nullptr && !is_commit) return call_when_file_stable(core, *file, std::move(submit));
   submit();
+}
+
+void submit_setattr_of_open(CoreState& core, const OpenReference& open,
+                            const AttributeChanges& changes, Callback<Attributes> callback,
+                            const Request* parent, uint32_t name_flags) {
+  // Only a change of the size needs write access, and has bytes that a lock can cover.
+  const Mutation mutation = changes.size ? Mutation{open.get(), {*changes.size}} : Mutation{};
+  submit_mutation(core, mutation, std::move(callback),
+                  [&](const MutationToken& token, Callback<Attributes> done) {
+                    if (const auto usable = check_open(core, *open); !usable)
+                      return done(tl::make_unexpected(usable.error()));
+                    submit_setattr(core, token, open->file->handle, open, changes,
+                                   open->credentials, std::move(done), parent, name_flags);
+                  });
 }
 
 Result<DirectoryPage> decode_directory(const CoreState& core, Reply& reply) {
@@ -315,6 +331,26 @@ void lookup_node(CoreState& core, Location location, const Caller& caller,
       std::move(callback));
 }
 
+void confirm_entry(CoreState& core, const Handle& directory, std::string name, const Handle& file,
+                   const Caller& caller, Callback<Node> callback) {
+  if (!core.session.has_feature(nfs::kFeatureConfirmations) ||
+      file.group_index != directory.group_index) {
+    return callback(tl::make_unexpected(make_errno_error(EACCES)));
+  }
+  submit_query<Node>(
+      core, core.session.encode_credentials(caller),
+      [&core, directory, file, name = std::move(name)](CallBuilder& builder) {
+        builder.add_operations(nfs::SetNameFlagsArgs{nfs::kNameConfirmEntry}, PutFhArgs{file.bytes},
+                               nfs::SaveFhArgs{}, PutFhArgs{directory.bytes}, nfs::LookupArgs{name},
+                               make_getattr(core));
+      },
+      [file](Reply& reply) {
+        reply.skip_results(5);
+        return Node{file, take_attributes(reply)};
+      },
+      std::move(callback));
+}
+
 void get_attributes(CoreState& core, const Handle& handle, const Caller& caller,
                     Callback<Attributes> callback) {
   submit_getattr(core, handle.bytes, core.session.encode_credentials(caller), false,
@@ -342,15 +378,23 @@ void set_attributes(CoreState& core, const Handle& handle, const AttributeChange
 
 void set_attributes(CoreState& core, const OpenReference& open, const AttributeChanges& changes,
                     Callback<Attributes> callback, const Request* parent) {
-  // Only a change of the size needs write access, and has bytes that a lock can cover.
-  const Mutation mutation = changes.size ? Mutation{open.get(), {*changes.size}} : Mutation{};
-  submit_mutation(core, mutation, std::move(callback),
-                  [&](const MutationToken& token, Callback<Attributes> done) {
-                    if (const auto usable = check_open(core, *open); !usable)
-                      return done(tl::make_unexpected(usable.error()));
-                    submit_setattr(core, token, open->file->handle, open, changes,
-                                   open->credentials, std::move(done), parent);
-                  });
+  submit_setattr_of_open(core, open, changes, std::move(callback), parent, /*name_flags=*/0);
+}
+
+void confirm_size(CoreState& core, const OpenReference& open, uint64_t size,
+                  const Callback<Attributes>& callback) {
+  const auto mismatch = tl::make_unexpected(Error{.code = ErrorCode::kCancelled});
+  if (!core.session.has_feature(nfs::kFeatureConfirmations)) {
+    return get_attributes(core, open, [=](const Result<Attributes>& attributes) {
+      callback(attributes && attributes->size != size ? mismatch : attributes);
+    });
+  }
+  const auto finish = [=](const Result<Attributes>& attributes) {
+    const bool is_mismatch =
+        !attributes && attributes.error().nfs_status == static_cast<uint32_t>(Status::kNotSame);
+    callback(is_mismatch ? mismatch : attributes);
+  };
+  submit_setattr_of_open(core, open, {.size = size}, finish, nullptr, nfs::kNameConfirmSize);
 }
 
 void check_access(CoreState& core, const Handle& handle, int mask, const Caller& caller,

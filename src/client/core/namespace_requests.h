@@ -36,6 +36,8 @@ void find_referral(CoreState& core, RequestId id, Timeout timeout, Location loca
                    const Caller& caller, Callback<Referral> callback);
 
 void lookup_node(CoreState& core, Location location, const Caller& caller, Callback<Node> callback);
+void confirm_entry(CoreState& core, const Handle& directory, std::string name, const Handle& file,
+                   const Caller& caller, Callback<Node> callback);
 void get_attributes(CoreState& core, const Handle& handle, const Caller& caller,
                     Callback<Attributes> callback);
 void get_attributes(CoreState& core, const OpenReference& open, Callback<Attributes> callback);
@@ -46,6 +48,8 @@ void set_attributes(CoreState& core, const Handle& handle, const AttributeChange
 /// alive.
 void set_attributes(CoreState& core, const OpenReference& open, const AttributeChanges& changes,
                     Callback<Attributes> callback, const Request* parent = nullptr);
+void confirm_size(CoreState& core, const OpenReference& open, uint64_t size,
+                  const Callback<Attributes>& callback);
 void check_access(CoreState& core, const Handle& handle, int mask, const Caller& caller,
                   Callback<void> callback);
 void read_directory(CoreState& core, const Handle& directory, uint64_t cookie, uint32_t max_bytes,

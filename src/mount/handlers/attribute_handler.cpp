@@ -170,11 +170,13 @@ void AttributeHandler::get_directory_attributes(fuse_req_t request,
   const Thread thread = credentials_.get_thread(request);
   const auto check = [=, this](const CachedAttributes& cached) {
     const uint64_t change = cached.attributes.change;
-    if (is_searchable_by_all(get_security(cached.attributes))) {
+    const FileSecurity permissions = get_security(cached.attributes);
+    if (is_searchable_by_all(permissions)) {
       inode->search_checks.record_searchable_reply(thread.thread_id, change);
       return reply(cached);
     }
-    inode->search_checks.record_private_reply(thread.thread_id, change, services_.processes);
+    inode->search_checks.record_private_reply(thread.thread_id, change, permissions,
+                                              services_.processes);
     if (!may_be_squashed(caller) || thread.process_id == getpid()) return reply(cached);
     if (directory_cache_.has_search_permission(*inode, caller)) {
       inode->search_checks.confirm_check(thread.thread_id);
@@ -206,15 +208,16 @@ void AttributeHandler::handle_inode_lock_barrier(fuse_req_t request, fuse_ino_t 
                    [this, request] { kernel_cache_.answer_removexattr(request); });
 }
 
-void AttributeHandler::confirm_size(Inode& inode, uint64_t size, const client::Caller& caller,
+void AttributeHandler::confirm_size(Inode& inode, const client::File& file, uint64_t size,
                                     const client::Callback<client::Attributes>& callback) {
-  const auto check_size = [=, this, file = inode.shared_from_this()](auto attributes) {
-    if (!attributes || attributes->size == size) return callback(std::move(attributes));
+  file.confirm_size_async(size, [=, this, shared = inode.shared_from_this()](
+                                    const client::Result<client::Attributes>& attributes) {
+    callback(attributes);
     // The kernel ignores this error in a rollback. A repeated ftruncate differs from the new size.
-    callback(tl::make_unexpected(client::Error{.code = client::ErrorCode::kCancelled}));
-    coherence_.start_refresh(*file);
-  };
-  client_.get_attributes_async(inode.handle, caller, check_size);
+    if (!attributes && attributes.error().code == client::ErrorCode::kCancelled) {
+      coherence_.start_refresh(*shared);
+    }
+  });
 }
 
 void AttributeHandler::set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values,
@@ -237,10 +240,10 @@ void AttributeHandler::set_attributes(fuse_req_t request, fuse_ino_t node_id, st
     if (changes.size) record_truncation(coherence_, inode, *changes.size);
     reply_changed_attributes(request, inode, *attributes);
   };
-  if (is_ambiguous) return confirm_size(inode, *changes.size, caller, callback);
   // ftruncate. The server itself updates the times and clears the set-ID bits.
   const std::optional<client::File> file =
       info != nullptr && changes.size ? std::optional{files_.get_handle(info).file} : std::nullopt;
+  if (is_ambiguous) return confirm_size(inode, *file, *changes.size, callback);
   if (file) return file->set_size_async(*changes.size, callback);
   if (fence_.has_stale_request(fuse_req_ctx(request)->pid)) {
     inode.kernel_size.set_resizing(false);

@@ -24,9 +24,8 @@ class AttributeHandler {
   void reply_file_attributes(InterruptMonitor::Ticket ticket, Thread thread,
                              const std::shared_ptr<Inode>& inode,
                              const client::Attributes& attributes);
-  /// Takes the place of a truncation that must change nothing. Fails with EINTR unless the file
-  /// has `size`.
-  void confirm_size(Inode& inode, uint64_t size, const client::Caller& caller,
+  /// For a truncation that must change no data. Fails with EINTR unless the file has `size`.
+  void confirm_size(Inode& inode, const client::File& file, uint64_t size,
                     const client::Callback<client::Attributes>& callback);
   /// Fails only if the server denies `caller` the search of `directory`.
   void check_search(const std::shared_ptr<Inode>& directory, const client::Credentials& caller,

@@ -209,14 +209,16 @@ bool LookupHandler::has_passed_search_check(const Lookup& lookup) {
 // drop the entry for all processes after EACCES, and a local file system would not check again.
 void LookupHandler::confirm_known_entry(const std::shared_ptr<Lookup>& lookup,
                                         const client::Error& denial) {
-  const auto finish = [=, this](const client::Result<DirectoryCache::Entry>& found) {
-    const bool is_known = found && inodes_.find_inode(found->node.handle);
-    finish_lookup(*lookup, is_known ? found : tl::make_unexpected(denial));
-  };
   directory_cache_.get_attributes(
       *lookup->directory, lookup->caller,
       [=, this](const client::Result<DirectoryCache::CachedAttributes>& directory) {
-        if (!directory) return finish(tl::make_unexpected(denial));
+        if (!directory) return finish_lookup(*lookup, tl::make_unexpected(denial));
+        const auto finish = [=, this](const client::Result<DirectoryCache::Entry>& found) {
+          if (!found && client::get_errno(found.error()) == EACCES)
+            return confirm_used_name(lookup, denial, get_security(directory->attributes));
+          const bool is_known = found && inodes_.find_inode(found->node.handle);
+          finish_lookup(*lookup, is_known ? found : tl::make_unexpected(denial));
+        };
         if (const auto cached = directory_cache_.find_entry(*lookup->directory, lookup->name))
           return finish(*cached);
         const client::Credentials owner{.uid = directory->attributes.uid,
@@ -224,6 +226,35 @@ void LookupHandler::confirm_known_entry(const std::shared_ptr<Lookup>& lookup,
                                         .process_id = lookup->caller->process_id};
         directory_cache_.look_up_entry(*lookup->directory, lookup->name, owner, finish);
       });
+}
+
+void LookupHandler::confirm_used_name(const std::shared_ptr<Lookup>& lookup,
+                                      const client::Error& denial,
+                                      const FileSecurity& permissions) {
+  // A client rule, such as `map_to_user`, can deny each search that the kernel allows.
+  if (is_searchable_by_all(permissions) || lookup->directory->search_checks.has_used_permissions(
+                                               lookup->thread.thread_id, permissions)) {
+    return finish_lookup(*lookup, tl::make_unexpected(denial));
+  }
+  const fuse_ino_t parent = lookup->directory->node_id;
+  if (const auto directory = inodes_.find_directory(parent, lookup->name))
+    return confirm_any_file(lookup, denial, {directory->handle});
+  confirm_any_file(lookup, denial, inodes_.find_handles([&](const Inode& inode) {
+    return wal_indexes_.has_name(inode, parent, lookup->name);
+  }));
+}
+
+void LookupHandler::confirm_any_file(const std::shared_ptr<Lookup>& lookup,
+                                     const client::Error& denial,
+                                     std::vector<client::Handle> files) {
+  if (files.empty()) return finish_lookup(*lookup, tl::make_unexpected(denial));
+  const client::Handle file = std::move(files.back());
+  files.pop_back();
+  client_.confirm_entry_async(lookup->directory->handle, lookup->name, file, lookup->caller,
+                              [=, this](const client::Result<client::Node>& node) {
+                                if (!node) return confirm_any_file(lookup, denial, files);
+                                finish_lookup(*lookup, DirectoryCache::Entry{*node});
+                              });
 }
 
 void LookupHandler::finish_lookup(const Lookup& lookup,

@@ -52,6 +52,12 @@ class LookupHandler {
   /// For a LOOKUP that the server has denied after its search check passed. It succeeds if the name
   /// leads to a file that the kernel knows, as the cache or the directory's owner sees it.
   void confirm_known_entry(const std::shared_ptr<Lookup>& lookup, const client::Error& denial);
+  /// For a name that the owner may not look up either. It succeeds if the name still leads to a
+  /// file for which the kernel has used it. `permissions` are the directory's current ones.
+  void confirm_used_name(const std::shared_ptr<Lookup>& lookup, const client::Error& denial,
+                         const FileSecurity& permissions);
+  void confirm_any_file(const std::shared_ptr<Lookup>& lookup, const client::Error& denial,
+                        std::vector<client::Handle> files);
   /// `link_target` is empty unless `found` is a symbolic link whose target has just been read.
   void finish_lookup(const Lookup& lookup, const client::Result<DirectoryCache::Entry>& found,
                      std::string link_target = {});

@@ -105,6 +105,16 @@ std::shared_ptr<Inode> InodeTable::find_inode(const client::Handle& handle) {
   return entry == inodes_.end() ? nullptr : entry->second;
 }
 
+std::vector<client::Handle> InodeTable::find_handles(
+    const std::function<bool(const Inode&)>& predicate) {
+  const std::lock_guard lock(mutex_);
+  std::vector<client::Handle> handles;
+  for (const auto& [key, inode] : inodes_) {
+    if (predicate(*inode)) handles.push_back(inode->handle);
+  }
+  return handles;
+}
+
 void InodeTable::detach_file(Inode& file) {
   const std::lock_guard lock(mutex_);
   file.is_detached = true;

@@ -34,6 +34,9 @@ class InodeTable {
 
   /// Null if the kernel does not know the file.
   [[nodiscard]] std::shared_ptr<Inode> find_inode(const client::Handle& handle);
+  /// The handles of the inodes that satisfy `predicate`, which must not call this table.
+  [[nodiscard]] std::vector<client::Handle> find_handles(
+      const std::function<bool(const Inode&)>& predicate);
   /// Makes the next `add_reference` of that file use a new node ID, which has other cached pages.
   void detach_file(Inode& file);
 

@@ -28,6 +28,11 @@ void WalIndexRegistry::record_name(Inode& inode, NodeId parent, std::string_view
   inode.database_name_keys.insert(absl::HashOf(parent, name));
 }
 
+bool WalIndexRegistry::has_name(const Inode& inode, NodeId parent, std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  return inode.name_keys.contains(absl::HashOf(parent, name));
+}
+
 bool WalIndexRegistry::has_locked_database(const Inode& index) {
   const std::lock_guard lock(mutex_);
   for (const size_t key : index.database_name_keys) {

@@ -10,12 +10,15 @@ namespace rangefs::posix {
 /// Recognizes the locks that SQLite takes on its WAL index. That file is shared memory which the
 /// locks do not order, so it works on one host at a time. Until its last close the mount holds all
 /// of `kLockRange`, which gives every other client SQLITE_BUSY, and the mount's processes lock
-/// other bytes instead. See journal/design/mount/mount-mmap.md. Only `record_name` is thread-safe.
+/// other bytes instead. See journal/design/mount/mount-mmap.md. Only `record_name` and `has_name`
+/// are thread-safe.
 class WalIndexRegistry {
  public:
   static constexpr client::Range kLockRange{120, 9};
 
   void record_name(Inode& inode, NodeId parent, std::string_view name);
+  /// Whether `record_name` was called with these arguments.
+  [[nodiscard]] bool has_name(const Inode& inode, NodeId parent, std::string_view name);
   /// Notes the request, and returns what to add to its offset: 0 unless it is for SQLite's lock on
   /// a WAL index.
   [[nodiscard]] off_t record_lock_request(Inode& inode, const struct flock& lock);

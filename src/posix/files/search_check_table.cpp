@@ -5,33 +5,41 @@
 namespace rangefs::posix {
 
 void SearchCheckTable::record_private_reply(pid_t thread_id, uint64_t change,
+                                            const FileSecurity& permissions,
                                             ProcessInspector& processes) {
   const std::lock_guard lock(mutex_);
-  if (unconfirmed_thread_ids_.size() >= cleanup_count_) {
-    absl::erase_if(unconfirmed_thread_ids_,
-                   [&](pid_t other_id) { return processes.has_thread_exited(other_id); });
-    cleanup_count_ = std::max(kMinCleanupCount, 2 * unconfirmed_thread_ids_.size());
+  if (unconfirmed_checks_.size() >= cleanup_count_) {
+    absl::erase_if(unconfirmed_checks_,
+                   [&](const auto& check) { return processes.has_thread_exited(check.first); });
+    cleanup_count_ = std::max(kMinCleanupCount, 2 * unconfirmed_checks_.size());
   }
-  unconfirmed_thread_ids_.insert(thread_id);
+  unconfirmed_checks_[thread_id] = permissions;
   private_change_ = std::max(private_change_, change);
 }
 
 void SearchCheckTable::record_searchable_reply(pid_t thread_id, uint64_t change) {
   const std::lock_guard lock(mutex_);
-  unconfirmed_thread_ids_.erase(thread_id);
+  unconfirmed_checks_.erase(thread_id);
   // A late reply with an earlier mode says nothing about the other threads' calls.
-  if (change > private_change_) unconfirmed_thread_ids_.clear();
+  if (change > private_change_) unconfirmed_checks_.clear();
 }
 
 void SearchCheckTable::confirm_check(pid_t thread_id) {
   const std::lock_guard lock(mutex_);
-  unconfirmed_thread_ids_.erase(thread_id);
+  unconfirmed_checks_.erase(thread_id);
 }
 
 bool SearchCheckTable::has_passed_check(pid_t thread_id) const {
   const std::lock_guard lock(mutex_);
   // All threads outside the mount's PID namespace have the ID 0.
-  return thread_id != 0 && !unconfirmed_thread_ids_.contains(thread_id);
+  return thread_id != 0 && !unconfirmed_checks_.contains(thread_id);
+}
+
+bool SearchCheckTable::has_used_permissions(pid_t thread_id,
+                                            const FileSecurity& permissions) const {
+  const std::lock_guard lock(mutex_);
+  const auto check = unconfirmed_checks_.find(thread_id);
+  return check != unconfirmed_checks_.end() && check->second == permissions;
 }
 
 }  // namespace rangefs::posix

@@ -9,10 +9,9 @@ namespace {
 
 using nfs::Attr;
 
-const nfs::Bitmap kMutableAttributes{Attr::kSize,       Attr::kAcl,          Attr::kMode,
-                                     Attr::kNumLinks,   Attr::kOwner,        Attr::kOwnerGroup,
-                                     Attr::kSpaceUsed,  Attr::kTimeAccess,   Attr::kTimeMetadata,
-                                     Attr::kTimeModify};
+const nfs::Bitmap kMutableAttributes{
+    Attr::kSize,       Attr::kAcl,       Attr::kMode,       Attr::kNumLinks,     Attr::kOwner,
+    Attr::kOwnerGroup, Attr::kSpaceUsed, Attr::kTimeAccess, Attr::kTimeMetadata, Attr::kTimeModify};
 
 }  // namespace
 

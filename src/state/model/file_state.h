@@ -185,7 +185,8 @@ struct FileState {
   /// 0 if the last change was stable.
   uint64_t unstable_client_serial = 0;
   LogPosition unstable_start_position = 0;
-  std::vector<Overwrite> overwrites;  ///< In log order. The next one removes those that are durable.
+  std::vector<Overwrite>
+      overwrites;  ///< In log order. The next one removes those that are durable.
   /// Until `append_deadline`, appends wait for the next part of this client's. 0 if there is none.
   uint64_t appending_client_serial = 0;
   LeaseTime append_deadline{};

@@ -40,6 +40,10 @@ Status AttributeMutation::wait_for_conflicts() {
   const FileMetadata& metadata = request_.metadata;
   if (update_.size) {
     RANGEFS_RETURN_IF_ERROR(DataMutation::wait_for_conflicts());
+    // Only now, because a recall or a resend can change the size.
+    if ((compound_.name_flags & nfs::kNameConfirmSize) != 0 && *update_.size != metadata.size) {
+      return Status::kNotSame;
+    }
     return guard_truncation(compound_, request_.file, metadata.size, *update_.size);
   }
   RANGEFS_RETURN_IF_ERROR(wait_for_grace_and_recall(compound_, request_.file));

@@ -20,6 +20,16 @@ NfsResult<FileMetadata> lookup_in_current_directory(Compound& compound, std::str
   return file;
 }
 
+/// A caller who may not search the directory learns nothing about any other file.
+NfsResult<FileMetadata> confirm_saved_entry(Compound& compound, std::string_view name) {
+  RANGEFS_RETURN_IF_ERROR(check_name(name));
+  RANGEFS_ASSIGN_OR_RETURN(directory, compound.get_store().get_metadata(compound.current.file_id));
+  const auto file = lookup_child(compound, directory.file_id, name);
+  if (!file || file->file_id != compound.saved.file_id) return Failure{Status::kAccess};
+  RANGEFS_RETURN_IF_ERROR(check_not_withheld(compound.get_server(), directory, *file));
+  return file;
+}
+
 /// Consumes the current filehandle (RFC 8881 section 2.6.3.1.1.8).
 Status reply_security_flavors(Compound& compound) {
   compound.reply(std::vector{AuthFlavor::kSys});
@@ -80,7 +90,9 @@ Status execute_operation(Compound& compound, const nfs::RestoreFhArgs& /*args*/)
 }
 
 Status execute_operation(Compound& compound, const nfs::LookupArgs& args) {
-  RANGEFS_ASSIGN_OR_RETURN(file, lookup_in_current_directory(compound, args.name));
+  RANGEFS_ASSIGN_OR_RETURN(file, (compound.name_flags & nfs::kNameConfirmEntry) != 0
+                                     ? confirm_saved_entry(compound, args.name)
+                                     : lookup_in_current_directory(compound, args.name));
   set_current_file(compound, file);
   compound.looked_up_file = file;
   return Status::kOk;

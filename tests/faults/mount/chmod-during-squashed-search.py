@@ -19,6 +19,7 @@ CASES = {
     "group": (0o750, 0o700, True),
     "closed-to-owner": (0o750, 0o000, True),
     "covered-file": (0o755, 0o700, False),
+    "covered-file-closed-to-owner": (0o755, 0o000, False),
 }
 
 
@@ -35,8 +36,9 @@ def change_mode_during_search():
             os.mkdir(other / name, mode)
             os.chown(other / name, OWNER_ID, ANONYMOUS_ID)
             (os.mkdir if is_directory else os.mknod)(other / f"{name}/entry")
-        covered = mount / "covered-file/entry"
-        subprocess.run(["mount", "--bind", __file__, covered], check=True)
+        covered = {mount / f"{name}/entry" for name in CASES if name.startswith("covered-file")}
+        for path in covered:
+            subprocess.run(["mount", "--bind", __file__, path], check=True)
         deployment.kill_server()
         deployment.server_options.remove("--no-root-squash")
         deployment.start_server()
@@ -58,7 +60,7 @@ def change_mode_during_search():
             owner.check_code(change)
             expected[name] = (working_directory, "success", "EACCES")
             actual[name] = (job.run_code("os.getcwd()"), outcome, root.run_code(call))
-        return (expected, True), (actual, covered in list_mountpoints())
+        return (expected, covered), (actual, covered.intersection(list_mountpoints()))
 
 
 run_scenario(change_mode_during_search)
