@@ -14,9 +14,20 @@ Without that proof the mount asks for the size. If it is the requested one, noth
 kernel ignores in a rollback, and a refresh begins. A real `ftruncate` then differs from the kernel's size, and its repetition is executed. So `/proc` only
 chooses between two correct paths.
 
-**Cost.** Such an `ftruncate` by an untraceable caller changes no times, or must be repeated. Any other size costs nothing.
+**Cost.** Such an `ftruncate` by an untraceable caller may have to be repeated. Any other size costs nothing.
 
 **Tests.** `mount/failed-asynchronous-write-truncates`, `mount/uring-write-at-end-truncates`, and `mount/truncation-to-kernel-size` for the real call.
 
 **Review.** An independent model review confirmed that `EINTR` has no fix, because the two requests are identical. The times have one left to try: if the size is the
 requested one, the mount could set them in both cases, as a failed write may on a local disk.
+
+**The times.** The mount now sends the truncation itself, with name flag 64: the server refuses it unless the file already has that size. It compares under the file's mutex, after
+recalls and resends, so no append can come between. The call also clears the set-ID bits and is durable when it returns; the GETATTR had confirmed a size that a crash could undo.
+A rollback of a failed write sets the times too.
+
+| Other option | Why not |
+|---|---|
+| VERIFY and SETATTR of the size, in one compound | Another client's append can come between them, and would be lost. |
+| GETATTR, then SETATTR of the time | That needs write permission, which the user of an open descriptor may have lost. |
+
+`mount/truncation-to-current-size-sets-times` and `ConfirmationTest` test it.

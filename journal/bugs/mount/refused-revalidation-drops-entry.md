@@ -53,8 +53,7 @@ passed, and a local file system does not check again either. So a denied LOOKUP 
 restart, so for up to 0.5 s after a restart with root squashing, root's `stat` still succeeded, in about one run of four of `mount/squashed-lookup-invalidates-directory`.
 The cache now forgets those callers when its connection ends, which a change of its rule also causes.
 
-**What has no fix.** Without the stack, the two GETATTR requests are identical, and one must succeed while the other must fail. And if the new
-mode denies the owner too, no request can confirm an uncached name. The manual lists both as limits.
+**What has no fix.** Without the stack, the two GETATTR requests are identical, and one must succeed while the other must fail.
 
 **Rejected.** `EINTR`: programs repeat the call, and so make the change. Refusing the second LOOKUP as well: the entry is dropped by
 then. Refusing an untraceable thread's next change: callers outside the PID namespace all have ID 0, so another could take the refusal.
@@ -64,4 +63,14 @@ then. Refusing an untraceable thread's next change: callers outside the PID name
 the older kernel. `mount/chmod-during-squashed-search`, `MountFenceTest.AdmitsTheNameLookupOfARevokedCaller` and `--untraceable` do not depend on it.
 
 **Review.** An independent model review found a fix left to try for a mode that denies the owner too: a private operation could confirm that a name still leads
-to a filehandle that the client presents. That stays an open fault.
+to a filehandle that the client presents.
+
+**A mode that denies the owner too.** With name flag 128, LOOKUP needs no search permission, but succeeds only if the name leads to the saved filehandle. Any other
+name gives `NFS4ERR_ACCESS`, so a caller learns nothing of a file whose handle it lacks. The kernel's LOOKUP does not name the entry's inode. For a directory the mount
+knows it. For a file it scans its inodes for the hash of that name, which it already keeps for SQLite.
+
+My first version confirmed after each such denial. But under `map_to_user` the kernel's check can pass and the server's fail at every call, so a known name would have stayed
+reachable for good. The mount now confirms only if the directory's permissions differ from those that the thread's check used. That also keeps the scan out of ordinary denials.
+A lookup that returns only a file ID would need no scan, but tells anyone which names exist.
+
+`mount/chmod-during-squashed-search` has the case for an uncached name, `mount/mapped-user-searches-private-directory` the condition, and `ConfirmationTest` the flag.

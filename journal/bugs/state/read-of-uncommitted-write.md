@@ -28,4 +28,4 @@ SEEK waits for the file's last change, and LEASE_RECORD returns no data rather t
 **Tests.** `UncommittedReadTest`, `AReadDependsOnAWriteThatHasLeftTheBuffer`, `group/read_returns_uncommitted_write`.
 
 **Review.** An independent model review accepted a client's own unstable writes as a limit. For GETATTR the reason is a cost, not a proof: it could wait only
-for the last change of size, as a read does, or return the durable size and times. That stays an open fault.
+for the last change of size, as a read does, or return the durable size and times. [That is done](attributes-of-uncommitted-change.md).
