@@ -1,6 +1,7 @@
 #include "state/arbitration/durable_attributes.h"
 
-#include <ranges>
+#include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "state/arbitration/io_access.h"
 
@@ -40,7 +41,7 @@ void select_durable_attributes(Compound& compound, const nfs::Bitmap& mask,
       file->unstable_client_serial == compound.get_client().serial) {
     return;
   }
-  for (const Overwrite& overwrite : std::views::reverse(file->overwrites)) {
+  for (const Overwrite& overwrite : boost::adaptors::reverse(file->overwrites)) {
     if (overwrite.position != position || position <= visible_position) continue;
     position = overwrite.previous_change;
     metadata.modify_time = overwrite.previous_times.modify_time;
