@@ -520,6 +520,7 @@ were squashed into d76fb8c7, and are not in the history.
 ## bugs/state
 
 - [Files waited a lease for a clerk that never opened them (2.14)](bugs/state/absent-clerk-blocks-unrelated-files.md)
+- [`stat` showed a size and times that a failover then undid (29.1)](bugs/state/attributes-of-uncommitted-change.md)
 - [A step of the wall clock expired call records](bugs/state/call-records-expired-by-the-wall-clock.md)
 - [A cancelled lock stopped delegation, and polling found no dead holder (2.15)](bugs/state/cancelled-lock-and-polling-waits.md)
 - [An open truncated the file that it had created before a restart (11.9)](bugs/state/creating-open-truncates-after-restart.md)

@@ -24,7 +24,7 @@ NfsResult<FileMetadata> lookup_in_current_directory(Compound& compound, std::str
 NfsResult<FileMetadata> confirm_saved_entry(Compound& compound, std::string_view name) {
   RANGEFS_RETURN_IF_ERROR(check_name(name));
   RANGEFS_ASSIGN_OR_RETURN(directory, compound.get_store().get_metadata(compound.current.file_id));
-  const auto file = lookup_child(compound, directory.file_id, name);
+  auto file = lookup_child(compound, directory.file_id, name);
   if (!file || file->file_id != compound.saved.file_id) return Failure{Status::kAccess};
   RANGEFS_RETURN_IF_ERROR(check_not_withheld(compound.get_server(), directory, *file));
   return file;
