@@ -607,6 +607,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [A test of the load generator depended on the speed of its host (10.6)](bugs/testing/load-test-update-count.md)
 - [The needless election of a slow primary's successor (10.1, fixed)](bugs/testing/needless-election-in-the-group-model.md)
 - [The simulator reported an allowed order of two concurrent writes (11.7)](bugs/testing/oracle-read-across-restart.md)
+- [A test's restart of the server waited for that server](bugs/testing/restart-waited-for-its-own-close.md)
 - [Review of the checks that were narrowed before 0.3.0 (10.1 to 10.3)](bugs/testing/review-of-narrowed-checks.md)
 - [A test reconnected to a session that had expired](bugs/testing/silent-host-lost-its-session.md)
 - [The SQLite crash test timed out on a busy disk](bugs/testing/sqlite-crash-test-timed-out.md)

@@ -257,6 +257,7 @@ TEST_F(MappedFileSizeTest, LockInOneFileExtendsAnUnusedMappingWithManyOpenFiles)
 }
 
 TEST_F(FileSizeTest, LockAfterARestartShowsAnEarlierChangeOfAnotherFile) {
+  server_->prepare_start();
   const UniqueFd file = open_ledger();
   const UniqueFd index = open_path(path_ + ".idx");
   write_under_lock("a longer record");

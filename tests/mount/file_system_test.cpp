@@ -86,6 +86,7 @@ TEST_F(FileSystemTest, SetsAttributes) {
 TEST_F(FileSystemTest, AttributesOfADelegatedFileAreVisibleAtOnceAndSurviveACrash) {
   const UniqueFd file(open((first_ / "file").c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   for (time_t round = 1; round <= 60; ++round) {
+    if (round % 20 == 1) server_->prepare_start();
     const std::array times{timespec{round, 1}, timespec{round, 2}};
     const mode_t mode = 0600 | (round % 8);
     ASSERT_EQ(write(file.get(), "x", 1), 1);

@@ -1,6 +1,7 @@
 #include "support/server_process.h"
 
 #include <netinet/in.h>
+#include <sys/wait.h>
 
 #include <array>
 #include <csignal>
@@ -36,7 +37,7 @@ ServerProcess::~ServerProcess() {
   }
 }
 
-void ServerProcess::start() {
+std::vector<std::string> ServerProcess::make_command() const {
   std::vector<std::string> arguments = {get_program_path(),
                                         "serve",
                                         "--data-dir=" + get_data_directory(),
@@ -48,7 +49,24 @@ void ServerProcess::start() {
   if (!options_.squashes_root) arguments.emplace_back("--no-root-squash");
   arguments.insert(arguments.end(), options_.extra_arguments.begin(),
                    options_.extra_arguments.end());
-  process_.emplace(arguments, options_.environment);
+  return arguments;
+}
+
+void ServerProcess::prepare_start() {
+  std::vector<std::string> command = make_command();
+  command.insert(command.begin(), {"sh", "-c", R"(kill -STOP $$; exec "$@")", "sh"});
+  prepared_process_ = std::make_unique<ChildProcess>(command, options_.environment);
+  siginfo_t information{};
+  waitid(P_PID, prepared_process_->get_pid(), &information, WSTOPPED | WEXITED | WNOWAIT);
+}
+
+void ServerProcess::start() {
+  process_ = std::move(prepared_process_);
+  if (process_) {
+    process_->resume();
+  } else {
+    process_ = std::make_unique<ChildProcess>(make_command(), options_.environment);
+  }
   const bool has_settled = wait_until(
       [this] { return !process_->is_running() || is_nfs_server_responding(get_address()); });
   if (!has_settled || !process_->is_running()) {

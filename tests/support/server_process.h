@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -43,6 +44,9 @@ class ServerProcess {
 
   /// Starts the stopped server, and waits until it answers an RPC NULL call.
   void start();
+  /// Creates the process of the next `start` now, with the current options. For a test that has
+  /// files of a mount open: a new process closes its copies, which can wait for the server.
+  void prepare_start();
   /// Sends SIGKILL and waits for the exit.
   void kill();
   /// Sends SIGTERM and returns the exit code.
@@ -63,10 +67,13 @@ class ServerProcess {
   ChildProcess& get_process() { return *process_; }
 
  private:
+  [[nodiscard]] std::vector<std::string> make_command() const;
+
   ServerProcessOptions options_;
   TemporaryDirectory directory_;
   ReservedPort port_;
-  std::optional<ChildProcess> process_;
+  std::unique_ptr<ChildProcess> process_;
+  std::unique_ptr<ChildProcess> prepared_process_;
   bool is_started_ = false;
 };
 

@@ -10,6 +10,7 @@ import subprocess
 import sys
 import tempfile
 
+from common.descriptors import SpawningThread
 from common.programs import PROGRAM
 from common.waiting import poll_until, wait_until
 
@@ -54,18 +55,32 @@ class Workspace:
         self.stack = contextlib.ExitStack()
         self.mountpoints = []
         self.child_processes = []
+        self.spawning_thread = None
 
     def get_path(self, *names):
         return os.path.join(self.directory, *names)
 
     def spawn_process(self, command, log_name=None, **options):
         """Output that `options` do not redirect goes to the file `log_name`.log, if given."""
-        with contextlib.ExitStack() as stack:
-            if log_name:
-                log = stack.enter_context(open(self.get_path(f"{log_name}.log"), "ab"))
-                options = {"stdout": log, "stderr": log, **options}
-            self.child_processes.append(ChildProcess(list(map(str, command)), **options))
-        return self.child_processes[-1]
+
+        def create_process():
+            with contextlib.ExitStack() as stack:
+                streams = {}
+                if log_name:
+                    log = stack.enter_context(open(self.get_path(f"{log_name}.log"), "ab"))
+                    streams = {"stdout": log, "stderr": log}
+                return ChildProcess(list(map(str, command)), **{**streams, **options})
+
+        if options.keys() & {"stdin", "stdout", "stderr", "pass_fds", "close_fds", "preexec_fn"}:
+            process = create_process()
+        else:
+            process = self.call_without_descriptors(create_process)
+        self.child_processes.append(process)
+        return process
+
+    def call_without_descriptors(self, function):
+        """For a `function` that starts a process while the server of a mount may be unreachable."""
+        return self.spawning_thread.call_function(function) if self.spawning_thread else function()
 
     def spawn_etcd(self, client_url="http://127.0.0.1:2379"):
         command = ["etcd", f"--data-dir={self.get_path('etcd')}"]
@@ -76,6 +91,7 @@ class Workspace:
 
     def spawn_mount(self, source, name, arguments=(), program=(PROGRAM,), **options):
         """Mounts `source` on the directory `name`, and returns the process once it is mounted."""
+        self.spawning_thread = self.spawning_thread or SpawningThread()
         path = self.get_path(name)
         if path not in self.mountpoints:
             os.makedirs(path, exist_ok=True)
