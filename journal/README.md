@@ -195,6 +195,7 @@ were squashed into d76fb8c7, and are not in the history.
 
 - [Baseline](measurements/baseline.md)
 - [The checks of 0.4.0, and what its fixes cost (10.2, 10.4)](measurements/checks-of-release-0-4-0.md)
+- [The checks of release 0.5.0 (10.4)](measurements/checks-of-release-0-5-0.md)
 - [The close at the real rate, on separate machines](measurements/close-across-machines.md)
 - [The close after the losses of 0.4.0 were closed](measurements/close-after-closing-the-losses.md)
 - [The close after the correctness fixes](measurements/close-after-correctness-fixes.md)
