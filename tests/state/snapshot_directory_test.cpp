@@ -97,6 +97,18 @@ TEST_F(SnapshotDirectoryTest, DeniesWhatTheCurrentTreeDenies) {
   EXPECT_EQ(read_file(client_, handle), denied_);
 }
 
+TEST_F(SnapshotDirectoryTest, ExecutePermissionAllowsReadingOnlyIfTheSnapshotIsExecuteOnly) {
+  const auto read_after_restriction = [&](uint32_t snapshot_mode) {
+    store->delete_named_snapshot("sunday").value();
+    store->update_metadata(file_id_, {.mode = snapshot_mode}).value();
+    store->create_named_snapshot("sunday").value();
+    store->update_metadata(file_id_, {.mode = 0711}).value();
+    return read_file(client_, get_handle());
+  };
+  EXPECT_EQ(read_after_restriction(0755), denied_);
+  EXPECT_EQ(read_after_restriction(0711), "new");
+}
+
 TEST_F(SnapshotDirectoryTest, DeniesWhatTheSnapshotDenies) {
   store->rename_entry(kRootFileId, "team", private_id_, "team").value();
   store->create_named_snapshot("monday").value();

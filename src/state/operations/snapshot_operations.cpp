@@ -2,6 +2,7 @@
 
 #include "base/snapshot_directory.h"
 #include "state/access/access_events.h"
+#include "state/access/authorization.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
 #include "state/operations/directory_page.h"
@@ -38,11 +39,17 @@ NfsResult<const SnapshotFile*> find_child(Compound& compound, std::string_view n
   return &read->children.front();
 }
 
-/// As for a current file, execute permission allows reading.
+/// As for a current file, execute permission allows reading, and the client's kernel tells the two
+/// apart. But it sees only the snapshot's permissions, so this holds only if those deny reading.
 Status check_data_access(Compound& compound, const SnapshotFile& file) {
   RANGEFS_RETURN_IF_ERROR(check_regular_file(file.get_metadata().type));
   const Status status = check_snapshot_access(compound, file, kMayRead);
-  return status == Status::kAccess ? check_snapshot_access(compound, file, kMayExecute) : status;
+  if (status != Status::kAccess ||
+      Authorizer::check_access(compound.caller, get_security(file.get_metadata()), kMayRead) ==
+          Status::kOk) {
+    return status;
+  }
+  return check_snapshot_access(compound, file, kMayExecute);
 }
 
 /// Runs `task` if the current file is regular.
@@ -107,6 +114,11 @@ bool is_snapshot_operation(Compound& compound, Op op, std::string_view entry_nam
     return true;
   }
   if (entry_name != kSnapshotDirectoryName || !names_entry(op)) return false;
+  // A restore recreates an imported entry of that name, so it sees no snapshot directory.
+  if (compound.caller.uid == 0 &&
+      compound.get_client().name.owner.starts_with(kRestoreClientName)) {
+    return false;
+  }
   const auto entry = compound.get_store().lookup_name(compound.current.file_id, entry_name);
   return compound.progress.names_snapshot_directory =
              !entry && entry.error() == StoreError::kNotFound;
