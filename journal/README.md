@@ -216,6 +216,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [Accounts in the rules were resolved once, by the parser (13.4, 13.5)](bugs/access/accounts-were-resolved-once.md)
 - [Four gaps in the checks of certificates](bugs/access/certificate-check-gaps.md)
 - [A client evicted a kernel client by its owner string](bugs/access/eviction-by-owner-string.md)
+- [Execute permission let a user read a snapshot after `chmod go-r` (48.3)](bugs/access/execute-permission-exposed-a-snapshot.md)
 - [A forbidden primary group became group 65534](bugs/access/forbidden-group-became-nogroup.md)
 - [Without TLS, a client still displaced a kernel client that held locks (9.5)](bugs/access/lock-holder-displaced-without-tls.md)
 - [Without `tcp_diag` the server refused every local TCP client (13.7)](bugs/access/missing-tcp-diag.md)
@@ -294,6 +295,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [A repeated restore left directories private to root](bugs/backup/restore-leaves-private-parents.md)
 - [A restore misjudged the space that it needs (6.39)](bugs/backup/restore-misjudged-its-space.md)
 - [A restore omitted a name in a tree with a quota (41.6)](bugs/backup/restore-omitted-a-link-in-a-quota-tree.md)
+- [A restore could not recreate an entry named `.snapshot` (48.2)](bugs/backup/restore-omitted-an-entry-named-snapshot.md)
 - [A restore on a full disk destroyed files](bugs/backup/restore-on-full-disk.md)
 - [A restore created files that no client can reach](bugs/backup/restore-outside-volume.md)
 - [Lost blocks were restored as zeros](bugs/backup/restored-damage-as-zeros.md)
@@ -330,6 +332,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [Ctrl-C did not end `File.lock`](bugs/client/python-interrupt-behind-unlock.md)
 - [Queued lock calls exceed what a handoff may transfer (9.11)](bugs/client/queued-locks-exceed-the-transfer-limit.md)
 - [A reconnection aborted a process at its thread limit](bugs/client/reconnection-at-thread-limit.md)
+- [A copy or write that exceeded a quota left a hole in a file of full size (48.1, 48.4)](bugs/client/refused-copy-left-a-hole.md)
 - [After a restore, a file that was open for writing could not be read for a lease (12.13)](bugs/client/reopen-for-writing-blocked-reads.md)
 - [`shut_down` waited for a lease, or for ever](bugs/client/shutdown-without-progress.md)
 - [Each stalled connection was replaced later than the previous one](bugs/client/silence-timeout-growth.md)

@@ -8,7 +8,7 @@ is stable, so a file of 50 MiB took 1,020 requests and 805 log syncs, one after 
 ## Design
 
 COPY reads at most 1 MiB of the source under that file's mutex, releases it, and passes the bytes to the `WriteMutation` of a WRITE. So quotas, recalls,
-grace, change reports and the kernel client's guard apply without new code, and no thread has two files locked. The library sends eight such requests at once.
+grace, change reports and the kernel client's guard apply without new code, and no thread has two files locked. The library sent eight such requests at once, until that [left a hole](../../bugs/client/refused-copy-left-a-hole.md).
 The same file takes 60 requests and 53 syncs. [The timings](../../measurements/ordinary-programs.md) are with those of other programs.
 
 | Option | Outcome |

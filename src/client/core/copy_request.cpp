@@ -9,10 +9,10 @@
 namespace rangefs::client {
 namespace {
 
-/// The requests of a call are concurrent, so they share their log syncs.
 constexpr uint64_t kMaxCopySize = uint64_t{8} * kMaxIoSize;
 
-/// A rangefs server copies all of a part or nothing, so a call record shows its result.
+/// A rangefs server copies all of a part or nothing, so a call record shows its result. The parts
+/// are sequential: one that passed a refused part would leave a hole in the destination.
 struct CopyCall {
   OpenReference open;
   CopySource source;
@@ -20,22 +20,24 @@ struct CopyCall {
   MutationToken token;
   std::function<bool()> may_send;
   Callback<uint64_t> callback;
-  uint64_t pending_size = source.range.length;
-  std::optional<Error> error;
+  std::array<FilePin, 2> pins;
 };
 
-void finish_part(CopyCall& call, uint64_t size, const Result<void>& result) {
-  if (!result && !call.error) call.error = result.error();
-  if ((call.pending_size -= size) > 0) return;
+/// `count` bytes have been copied. As in write(2), a lack of space after them gives a short count.
+void finish_call(CopyCall& call, uint64_t count, const Result<void>& result) {
   const Range range{call.offset, call.source.range.length};
   call.open->file->cache.invalidate_range(range.offset, range.length);
   call.open->file->cache.end_change(range);
-  if (call.error) return complete_once(call.callback, tl::make_unexpected(*call.error));
-  complete_once(call.callback, range.length);
+  for (FilePin& pin : call.pins) pin.release();
+  const auto status = static_cast<nfs::Status>(result ? 0 : result.error().nfs_status);
+  const bool lacks_space = status == nfs::Status::kDQuot || status == nfs::Status::kNoSpc;
+  if (result || (lacks_space && count > 0)) return complete_once(call.callback, count);
+  complete_once(call.callback, tl::make_unexpected(result.error()));
 }
 
-void submit_part(CoreState& core, const std::shared_ptr<CopyCall>& call, uint64_t position,
-                 uint64_t size) {
+void submit_part(CoreState& core, const std::shared_ptr<CopyCall>& call, uint64_t position) {
+  const auto size = std::min<uint64_t>(
+      {core.session.get_max_io_size(), kMaxIoSize, call->source.range.length - position});
   const auto encoder = [=](CallBuilder& builder) {
     const FileState& source = *call->source.open->file;
     const FileState& file = *call->open->file;
@@ -52,9 +54,12 @@ void submit_part(CoreState& core, const std::shared_ptr<CopyCall>& call, uint64_
     return tl::make_unexpected(make_errno_error(
         EIO, fmt::format("the server copied count={} of size={}", result.count, size)));
   };
-  const auto request = std::make_shared<SimpleRequest<void>>(
-      core, encoder, decoder,
-      [=](const Result<void>& result) { finish_part(*call, size, result); });
+  const auto finish_part = [&core, call, position, size](const Result<void>& result) {
+    const uint64_t count = result ? position + size : position;
+    if (!result || count == call->source.range.length) return finish_call(*call, count, result);
+    submit_part(core, call, count);
+  };
+  const auto request = std::make_shared<SimpleRequest<void>>(core, encoder, decoder, finish_part);
   request->credentials = call->open->credentials;
   request->priority = Priority::kStorage;
   request->is_recorded = true;
@@ -96,17 +101,9 @@ void copy_range(CoreState& core, const OpenReference& open, const CopySource& so
     file.cache.begin_change({offset, size});
     const auto call = std::make_shared<CopyCall>(CopyCall{
         open, limited_source, offset, token, may_send, keep_writes_stable(file, std::move(done))});
+    call->pins = {FilePin{core, open->file}, FilePin{core, source.open->file}};
     // Resending an earlier write after a crash would replace the copied bytes.
-    call_when_file_stable(
-        core, file,
-        [&core, call, size,
-         pins = std::array{FilePin{core, open->file}, FilePin{core, source.open->file}}]() mutable {
-          const uint64_t part_size = std::min<uint64_t>(core.session.get_max_io_size(), kMaxIoSize);
-          for (uint64_t position = 0; position < size; position += part_size) {
-            submit_part(core, call, position, std::min(part_size, size - position));
-          }
-          for (FilePin& pin : pins) pin.release();
-        });
+    call_when_file_stable(core, file, [&core, call] { submit_part(core, call, 0); });
   };
   submit_mutation(core, {open.get(), {offset, offset + size - 1}}, std::move(callback), submit);
 }

@@ -72,6 +72,10 @@ void TransferStream::advance_stream(size_t size) {
 
 bool TransferStream::select_chunk() {
   if (position_ >= end_position_) {
+    const bool is_short =
+        transfer_.next_position + core_.session.get_max_io_size() > transfer_.size;
+    // The stream that remains last takes it.
+    if (is_short && transfer_.defers_short_chunk && transfer_.stream_count > 1) return false;
     position_ = transfer_.next_position;
     transfer_.next_position = end_position_ = position_ + core_.session.get_max_io_size();
   }

@@ -23,6 +23,9 @@ struct Transfer {
   OpenReference open;
   uint64_t offset = 0;
   size_t size = 0;  ///< A read lowers it at the end of the file.
+  /// A short last chunk waits for the others. Otherwise a write's could fit after a larger chunk
+  /// was refused for lack of space, and leave a hole.
+  bool defers_short_chunk = false;
 
   FilePin pin;
   size_t next_position = 0;

@@ -282,13 +282,14 @@ void write_file(CoreState& core, const OpenReference& open, uint64_t offset,
           make_errno_error(EFBIG, fmt::format("write offset={} size={}", offset, data.size()))));
     }
     if (stability == Stability::kUnstable) record_unstable_write(core, *open->file, range);
-    start_transfer<WriteStream>(core,
-                                WriteCall{{.open = open, .offset = offset, .size = data.size()},
-                                          token,
-                                          data,
-                                          stability,
-                                          std::move(done),
-                                          std::move(may_send)});
+    start_transfer<WriteStream>(
+        core,
+        WriteCall{{.open = open, .offset = offset, .size = data.size(), .defers_short_chunk = true},
+                  token,
+                  data,
+                  stability,
+                  std::move(done),
+                  std::move(may_send)});
   };
   submit_mutation(core, {open.get(), range}, std::move(callback), submit);
 }
