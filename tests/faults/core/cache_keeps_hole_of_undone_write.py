@@ -38,8 +38,8 @@ for _ in range(100):
 """
 
 
-def count_requests(environment):
-    return json.loads(environment.run_admin("status", "--json").stdout)["totals"]["compounds"]
+def get_total(environment, name):
+    return json.loads(environment.run_admin("status", "--json").stdout)["totals"][name]
 
 
 def check_cache(environment, is_control):
@@ -57,10 +57,12 @@ def check_cache(environment, is_control):
     if not is_control and IS_PREVIOUS_RELEASE:
         harness.wait_until(lambda: user.run_source("len(file.read(0, 4096))"), 20, "the hole")
     elif not is_control:
-        harness.wait_until(lambda: user.run_source("file.get_size()"), 20, "the write's size")
-        request_count = count_requests(environment)
+        harness.wait_until(lambda: get_total(environment, "written_bytes"), 20, "the write")
+        request_count = get_total(environment, "compounds")
         user.run_source(EARLY_READ_SOURCE)
-        harness.wait_until(lambda: count_requests(environment) > request_count, 20, "the read")
+        harness.wait_until(
+            lambda: get_total(environment, "compounds") > request_count, 20, "the read"
+        )
     environment.stop_server()
     configuration_path = pathlib.Path(environment.directory, "rangefs.toml")
     configuration_path.write_text('[[client]]\nnetwork = "127.0.0.0/8"\nread_only = true\n')
