@@ -60,6 +60,8 @@ struct Entry {
   uint64_t growth_bytes = 0;                       ///< Of its quotas, at most.
   bool is_different = false;
   bool is_marked = false;  ///< By this restore.
+  /// A directory that could not get its permissions. Nothing below it is restored.
+  bool is_unprotected = false;
   bool is_source_incomplete =
       false;  ///< The existing file is kept, and a new one gets another name.
 
@@ -101,6 +103,7 @@ class LiveRestore {
       report_.add_problem(
           fmt::format("the snapshot or backup is damaged at {}, which was not restored", path));
     }
+    for (Entry& entry : entries_) run_step(&LiveRestore::protect_directory, entry);
     run_in_parallel(&LiveRestore::plan_rewrite);
     rewrite_files();  // Before new files take the space.
     for (Entry& entry : entries_) run_step(&LiveRestore::check_has_space, entry);
@@ -390,9 +393,16 @@ class LiveRestore {
     return make_io_error(IoErrorKind::kInvalid, "its links changed during the restore; repeat it");
   }
 
-  /// A lock does not prevent a rename, of the file or of a directory above it.
+  /// Call it before each change. A lock does not prevent a rename, of the file or of a directory
+  /// above it.
   IoResult<> check_path(const Entry& entry) {
     for (const Entry* part = &entry; part->parent != nullptr; part = part->parent) {
+      if (part->parent->is_unprotected) {
+        return make_io_error(IoErrorKind::kIo,
+                             "it was not restored, because the owner, mode and ACL of {}/ could "
+                             "not be set",
+                             part->parent->path);
+      }
       if (part->get_named_node()) RANGEFS_RETURN_IF_ERROR(check_name(*part));
     }
     return {};
@@ -439,9 +449,17 @@ class LiveRestore {
                                   source_.read_symlink(source.file_id).value_or(""),
                                   source.device_major, source.device_minor});
     }
-    const auto file = client_.open_at(
-        parent, name,
-        {.creation = client::Creation::kCreateNew, .mode = 0600, .first_lock = kWholeFileLock});
+    client::OpenOptions options{
+        .creation = client::Creation::kCreateNew, .mode = 0600, .first_lock = kWholeFileLock};
+    auto file = client_.open_at(parent, name, options);
+    // Only a server-wide grace period applies to a new file, and it prevents the creation too.
+    if (!file && file.error().code == client::ErrorCode::kRetryLater) {
+      if (!has_waited_for_grace_.exchange(true)) {
+        report_.print_note("waiting for the server's grace period to end");
+      }
+      options.first_lock->timeout = client::kWaitForever;
+      file = client_.open_at(parent, name, options);
+    }
     RANGEFS_RETURN_IF_ERROR(file);
     entry.file = *file;
     return file->get_node();
@@ -650,6 +668,27 @@ class LiveRestore {
     return changes;
   }
 
+  /// An existing directory may have been all that protected its files, so it gets its permissions
+  /// before them. If its mode only gains bits, it protects their current versions until the end.
+  IoResult<> protect_directory(Entry& entry) {
+    if (!is_directory(entry) || !entry.node || entry.is_ancestor) return {};
+    const FileMetadata& source = entry.source;
+    const client::Attributes& current = entry.node->attributes;
+    if ((current.mode & ~source.mode) == 0 && current.uid == source.uid &&
+        current.gid == source.gid && current.access_acl == source.acls.access_acl.format_text()) {
+      return {};
+    }
+    const auto changed = check_path(entry).and_then([&] {
+      return convert_result(
+          client_.set_attributes(entry.node->handle, make_permission_changes(entry)));
+    });
+    entry.is_unprotected = !changed;
+    RANGEFS_RETURN_IF_ERROR(changed);
+    entry.node->attributes = *changed;
+    entry.is_different = true;
+    return {};
+  }
+
   /// Gives an open file the source's owner, group, mode and ACL. Returns whether they differed.
   IoResult<bool> restore_permissions(Entry& entry) {
     // The file's lock does not prevent a change of them.
@@ -776,9 +815,11 @@ class LiveRestore {
   }
 
   IoResult<> finish_directory(Entry& entry) {
-    if (!is_directory(entry) || !entry.node || (entry.is_ancestor && !entry.is_created)) return {};
+    if (!is_directory(entry) || !entry.node || (entry.is_ancestor && !entry.is_created) ||
+        entry.is_unprotected)
+      return {};
     RANGEFS_RETURN_IF_ERROR(check_path(entry));
-    return restore_attributes(entry, false);
+    return restore_attributes(entry, entry.is_different);
   }
 
   IoResult<> close_file(Entry& entry) {
@@ -793,6 +834,7 @@ class LiveRestore {
   client::Client& client_;
   TransferReport& report_;
   const std::atomic<bool>& is_cancelled_;
+  std::atomic<bool> has_waited_for_grace_ = false;
   uint64_t available_bytes_ = 0;
   std::mutex pending_mutex_;  ///< Guards the next two.
   uint64_t pending_growth_bytes_ = 0;

@@ -405,6 +405,39 @@ TEST_F(RunningServerTest, APartlyRestoredFileCannotBeLockedUntilARestoreComplete
   EXPECT_EQ(read_file("/ledger"), ledger);
 }
 
+TEST_F(RunningServerTest, APartlyRestoredFileIsDeletedWithItsLastName) {
+  const client::File file = write_file("/ledger", "ledger");
+  const FileId file_id = file.get_node().attributes.file_id;
+  ASSERT_TRUE(call_admin_command(server_.get_data_directory(), kRestoreStepCommandName,
+                                 {{"file_id", file_id}, {"is_marked", true}}));
+  ASSERT_TRUE(client_->remove_path("/ledger"));
+  ASSERT_TRUE(file.close());
+  client_.reset();
+  server_.restart();
+  ASSERT_EQ(server_.terminate(), 0);
+  EXPECT_FALSE(unwrap(LogStore::open(server_.get_data_directory()))->get_metadata(file_id));
+  run_on_server(0, {"check"});
+}
+
+TEST_F(RunningServerTest, ARestoreOfAMissingFileWaitsForTheFirstLeaseOfARestoredStore) {
+  const std::string sunday = directory_.get_path("sunday");
+  const std::string monday = directory_.get_path("monday");
+  run_on_server(0, {"backup", sunday});
+  write_file("/ledger", "monday");
+  run_on_server(0, {"backup", monday});
+  client_.reset();
+  ASSERT_EQ(server_.terminate(), 0);
+  std::filesystem::remove_all(server_.get_data_directory());
+  run_on_server(0, {"restore", sunday});
+  server_.start();
+  ChildProcess restore{{get_program_path(), "restore", monday, "--path", "/ledger", "--data-dir",
+                        server_.get_data_directory()}};
+  ASSERT_TRUE(wait_until([&] { return restore.get_output().find("grace") != std::string::npos; }));
+  EXPECT_EQ(server_.terminate(), 0);
+  EXPECT_EQ(restore.wait_for_exit(), 1);
+  EXPECT_THAT(restore.get_output(), HasSubstr("the restore was interrupted"));
+}
+
 TEST_F(RunningServerTest, ARestoredStoreServesOnlyReadsDuringItsFirstLeaseEvenAfterARestart) {
   const std::string backup = directory_.get_path("backup");
   write_file("/ledger", "sunday");

@@ -253,7 +253,7 @@ struct FileState {
   [[nodiscard]] bool is_idle() const {
     return holders.empty() && !advance_record && grace_count == 0 && !coverage &&
            parked_compounds.empty() && lock_waiters.empty() && reservations.empty() &&
-           waits.empty() && !has_restore_mark;
+           waits.empty() && (!has_restore_mark || is_orphan);
   }
 };
 
