@@ -219,6 +219,18 @@ TEST_F(DamageTest, OverwritingAFileEndsTheDamageOfItsIndexPastItsEnd) {
   }
 }
 
+TEST_F(DamageTest, ACheckAfterARestartFreesTheDamagedIndexOfATruncatedFile) {
+  get_store().run_pending_tasks();
+  unwrap(get_store().write_checkpoint());
+  damage_index_nodes();
+  get_store().update_metadata(file_id_, {.size = 0}).value();
+  get_store().run_task(StoreTask::kWriteLog);
+  get_store().run_task(StoreTask::kSyncLog);
+  primary_.open_store();
+  EXPECT_THAT(unwrap(get_store().check_allocation()), ElementsAre(HasSubstr("are freed")));
+  EXPECT_THAT(unwrap(get_store().check_allocation()), IsEmpty());
+}
+
 TEST_F(DamageTest, AScrubDuringATransientReadErrorLosesNothing) {
   get_disk().inject_failure(DiskOperation::kReadData, IoErrorKind::kIo);
   scrub_data();

@@ -239,6 +239,20 @@ TEST_F(FaultTest, OverwritesOnANearlyFullDiskWaitForTheCheckpoint) {
   }
 }
 
+TEST_F(FaultTest, GrowthOnAFullDiskWaitsForTheBlocksOfATruncatedFile) {
+  disk_->set_capacity(12 << 20);
+  const auto run_all_tasks = [&] { store_->run_pending_tasks(); };
+  ASSERT_EQ(write_until_refused('a', run_all_tasks), StoreError::kNoSpace);
+  const uint64_t full_size = store_->get_metadata(file_id_)->size;
+  store_->update_metadata(file_id_, {.size = 0}).value();
+  commit_log();
+  store_->run_task(StoreTask::kApply);
+  EXPECT_EQ(write_until_refused('b', [] {}), StoreError::kWouldBlock);
+  run_all_tasks();
+  EXPECT_EQ(write_until_refused('b', run_all_tasks), StoreError::kNoSpace);
+  EXPECT_GT(store_->get_metadata(file_id_)->size, full_size / 2);
+}
+
 TEST_F(FaultTest, AJobThatFillsTheDiskLeavesSpaceForOverwrites) {
   const std::string block(kBlockSize, 'a');
   const auto write_block = [&](FileId file_id, uint64_t index) {

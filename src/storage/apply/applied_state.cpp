@@ -177,6 +177,7 @@ void AppliedState::update_counters() {
   counters.released_bytes =
       (allocator.get_released_count() + archive.allocator.get_released_count()) * kBlockSize;
   counters.unused_bytes = allocator.get_unused_count() * kBlockSize;
+  counters.has_queued_erasures = !files.get_queued_erasures().empty();
 }
 
 IoResult<> AppliedState::publish_changes() {

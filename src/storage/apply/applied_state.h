@@ -133,6 +133,7 @@ class AppliedState {
     std::atomic<uint64_t> committed_checkpoint_count = 0;
     /// Whether a full record would be far smaller than the last one, and so shorten a start.
     std::atomic<bool> has_shrunk = false;
+    std::atomic<bool> has_queued_erasures = false;  ///< As of a large truncation or deletion.
     /// From the opening of a view until the versions that only views needed are erased.
     std::atomic<bool> may_have_view_blocks = false;
     std::atomic<bool> may_grow_pool = true;  ///< An input: see `BlockAllocator::set_may_grow`.

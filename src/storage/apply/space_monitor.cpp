@@ -65,6 +65,8 @@ bool SpaceMonitor::is_file_system_full() const {
 void SpaceMonitor::refresh_space(bool is_between_batches) {
   const std::lock_guard lock{mutex_};
   Disk& disk = state_.disk;
+  const bool has_queued_erasures = state_.counters.has_queued_erasures;  // Before the counts.
+  if (has_queued_erasures) awaits_erasures_ = true;
   const uint64_t pool_free_bytes = state_.counters.free_bytes;
   uint64_t unused_bytes = state_.counters.unused_bytes;
   auto space = disk.query_space();
@@ -110,6 +112,7 @@ void SpaceMonitor::refresh_space(bool is_between_batches) {
   const uint64_t available_bytes = free_bytes > min_bytes ? free_bytes - overwrite_bytes : 0;
   is_at_limit_ = available_bytes == 0 && !is_disk_full && disk_bytes > min_bytes;
   const bool refused_growth = available_bytes_.exchange(available_bytes) == 0;
+  awaits_erasures_ = has_queued_erasures;
   if (is_out_of_space_.exchange(is_out_of_space) != is_out_of_space) {
     log_.set_out_of_space(is_out_of_space);
   } else if (refused_growth == refuses_growth()) {

@@ -49,6 +49,9 @@ class SpaceMonitor {
             (pending_bytes_ > 0 || !is_out_of_space_ || state_.counters.may_have_view_blocks));
   }
   [[nodiscard]] bool refuses_growth() const { return available_bytes_ == 0; }
+  /// Whether the available space lacks the blocks that queued erasures are about to free. Read it
+  /// before `refuses_growth` too: a refresh sets it before that, and clears it afterwards.
+  [[nodiscard]] bool awaits_erasures() const { return awaits_erasures_; }
   [[nodiscard]] bool is_out_of_space() const { return is_out_of_space_; }
   /// Whether a write has failed even without the reserve.
   [[nodiscard]] bool is_stalled() const { return error_count_ > 1; }
@@ -83,6 +86,7 @@ class SpaceMonitor {
   std::atomic<uint64_t> capacity_bytes_ = 0;
   std::atomic<uint64_t> limit_bytes_ = UINT64_MAX;
   std::atomic<bool> is_at_limit_ = false;
+  std::atomic<bool> awaits_erasures_ = false;
   std::atomic<uint64_t> available_file_count_ = 0;
 
   std::mutex mutex_;

@@ -219,6 +219,7 @@ StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offse
   if (is_small) operations.write_data(file_id, offset, data);
   // The index decides, because an allocated block need not be stored.
   SpaceMonitor& space = pipeline_->get_space();
+  const bool has_awaited_erasures = space.awaits_erasures();
   const bool fills_hole =
       space.refuses_growth() && !reader_->has_data(file_id, {offset, data.size()});
   Lock lock{*log_};
@@ -229,8 +230,10 @@ StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offse
   const auto fill =
       accounting_.plan_change(*file, BlockRange::cover_extent({offset, data.size()}), true);
   RANGEFS_RETURN_IF_ERROR(state_.quotas.check_growth(*file, fill.changed_count * kBlockSize));
-  if (lock.is_out_of_space() || fills_hole || (fill.changed_count > 0 && space.refuses_growth())) {
-    return tl::make_unexpected(StoreError::kNoSpace);
+  if (lock.is_out_of_space()) return tl::make_unexpected(StoreError::kNoSpace);
+  if (fills_hole || (fill.changed_count > 0 && space.refuses_growth())) {
+    const bool may_fit_soon = has_awaited_erasures || space.awaits_erasures();
+    return tl::make_unexpected(may_fit_soon ? StoreError::kWouldBlock : StoreError::kNoSpace);
   }
   // Each partial write to an unreadable block stays in memory and in checkpoints.
   if (applied_->counters.retained_record_count >= RetainedBlocks::kMaxRecordCount &&

@@ -120,6 +120,7 @@ void LogStoreImpl::report_damage(const DataDamage& damage, bool is_repaired) con
 
 IoResult<std::vector<std::string>> LogStoreImpl::check_allocation() {
   RANGEFS_RETURN_IF_ERROR(pipeline_->wait_until_applied());
+  if (!options_.has_threads) erase_damaged_unused_versions(*applied_);
   return rangefs::check_allocation(*applied_);
 }
 

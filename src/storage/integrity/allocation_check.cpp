@@ -64,6 +64,20 @@ class BlockMarker {
 
 }  // namespace
 
+void erase_damaged_unused_versions(AppliedState& state) {
+  const std::lock_guard lock{state.mutex};
+  const auto& maps = state.files.get_maps();
+  const std::vector<VersionKey> keys{maps.get_old_keys().begin(), maps.get_old_keys().end()};
+  for (const VersionKey& key : keys) {
+    const auto& version = maps.get_versions().at(key);
+    if (!state.pins.needs_version(key, version.start_position) &&
+        !visit_unshared_blocks(state.writer, *version.value, is_never_shared,
+                               [](const BlockPointer& /*pointer*/) {})) {
+      state.files.erase_version(key);
+    }
+  }
+}
+
 IoResult<std::vector<std::string>> check_allocation(AppliedState& state) {
   const std::lock_guard lock{state.mutex};
   RANGEFS_RETURN_IF_ERROR(state.publish_changes());
