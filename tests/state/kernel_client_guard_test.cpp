@@ -212,6 +212,53 @@ TEST_F(PendingChangeTest, OverdueRetryFailsAfterARestart) {
   EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kOk);
 }
 
+TEST_F(PendingChangeTest, OverdueRetryFailsAgainIfARestartLosesItsReply) {
+  ASSERT_EQ(wait_for_status(*kernel_, send_rename(*kernel_)), Status::kGrace);
+  end_grace();
+  while (wait_for_status(*kernel_, send_unlock()) == Status::kDelay) continue;
+  ASSERT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kIo);
+  restart_server();
+  ASSERT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kBadSession);
+  recover_without_lock();
+  EXPECT_EQ(lock_guard(), Status::kOk);
+  EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kIo);
+  EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kOk);
+}
+
+TEST_F(PendingChangeTest, InAClusterASupersededRetryFailsAgainIfARestartLosesItsReply) {
+  server->set_has_peer_groups(true);
+  ASSERT_EQ(wait_for_status(*kernel_, send_write(*kernel_, ledger_)), Status::kGrace);
+  end_grace();
+  ASSERT_EQ(write_ledger("next holder"), Status::kOk);
+  ASSERT_EQ(write_ledger(), Status::kIo);
+  restart_server();
+  server->set_has_peer_groups(true);
+  recover_without_lock();
+  EXPECT_EQ(write_ledger(), Status::kIo);
+  EXPECT_EQ(write_ledger(), Status::kOk);
+}
+
+TEST_F(PendingChangeTest, RefusalIsStoredUntilItsSlotIsReusedOrFree) {
+  for (const uint32_t xid : {send_write(*kernel_, ledger_), send_rename(*kernel_)}) {
+    ASSERT_EQ(wait_for_status(*kernel_, xid), Status::kGrace);
+  }
+  end_grace();
+  while (wait_for_status(*kernel_, send_unlock()) == Status::kDelay) continue;
+  constexpr uint32_t kUnusedSlotId = 9;
+  const uint32_t rename = kernel_->send_without_sequence(
+      SequenceArgs{kernel_->session_id, 1, kUnusedSlotId, kUnusedSlotId}, PutRootFhArgs{},
+      SaveFhArgs{}, RenameArgs{"ledger", "renamed"});
+  ASSERT_EQ(kernel_->get_reply(rename).status, Status::kIo);
+  ASSERT_EQ(write_ledger(), Status::kIo);
+  EXPECT_EQ(store->list_rows<PendingChangeRow>().size(), 2);
+  kernel_->highest_slot_id = kUnusedSlotId;
+  kernel_->call_server();
+  EXPECT_EQ(store->list_rows<PendingChangeRow>().size(), 1);
+  kernel_->highest_slot_id = 0;
+  kernel_->call_server();
+  EXPECT_EQ(store->list_rows<PendingChangeRow>().size(), 0);
+}
+
 TEST_F(PendingChangeTest, InAClusterASupersededRetryFailsAfterARestart) {
   server->set_has_peer_groups(true);
   ASSERT_EQ(wait_for_status(*kernel_, send_write(*kernel_, ledger_)), Status::kGrace);
@@ -443,11 +490,20 @@ class ArrivalOrderTest : public KernelClientGuardTest, public testing::WithParam
 
   ArrivalOrderTest() { send_renewal(0, 0); }
 
-  /// Sends the request with the given `counter`, as a host of either byte order does.
-  template <typename... Args>
-  Status call_server(uint32_t counter, uint32_t highest_slot_id, const Args&... args) {
+  /// Numbers the next request as a host of either byte order does.
+  void set_next_counter(uint32_t counter) {
     counter += 0x1234'56fe;
     kernel_->set_next_xid(GetParam() ? boost::endian::endian_reverse(counter) : counter);
+  }
+  /// Sends the first request of `slot_id`.
+  void use_slot(uint32_t slot_id, uint32_t counter, uint32_t highest_slot_id) {
+    set_next_counter(counter);
+    const SequenceArgs sequence{kernel_->session_id, 1, slot_id, highest_slot_id};
+    ASSERT_EQ(kernel_->get_reply(kernel_->send_without_sequence(sequence)).status, Status::kOk);
+  }
+  template <typename... Args>
+  Status call_server(uint32_t counter, uint32_t highest_slot_id, const Args&... args) {
+    set_next_counter(counter);
     kernel_->highest_slot_id = highest_slot_id;
     return wait_for_status(*kernel_, kernel_->send_request(args...));
   }
@@ -464,7 +520,27 @@ INSTANTIATE_TEST_SUITE_P(IsLittleEndian, ArrivalOrderTest, testing::Bool());
 
 TEST_P(ArrivalOrderTest, UnlockWaitsWhileRequestsMayWaitForASlot) {
   EXPECT_EQ(unlock_guard(1, kLastSlotId), Status::kDelay);
-  EXPECT_EQ(unlock_guard(2, kLastSlotId - 1), Status::kOk);
+  EXPECT_EQ(unlock_guard(2, 0), Status::kOk);
+}
+
+TEST_P(ArrivalOrderTest, UnlockWaitsForARequestThatGotItsSlotFromTheQueueAndHasNoXid) {
+  send_renewal(1, kLastSlotId);
+  EXPECT_EQ(unlock_guard(2, 1), Status::kDelay);
+  use_slot(1, 3, 1);
+  EXPECT_EQ(unlock_guard(4, 1), Status::kOk);
+}
+
+TEST_P(ArrivalOrderTest, RequestFromBeforeTheFullTableDoesNotAccountForItsSlot) {
+  send_renewal(2, kLastSlotId);
+  use_slot(1, 1, 1);
+  EXPECT_EQ(unlock_guard(3, 1), Status::kDelay);
+}
+
+TEST_P(ArrivalOrderTest, OvertakenRequestThatReportsAFullTableDelaysTheUnlock) {
+  EXPECT_EQ(unlock_guard(2, 1), Status::kDelay);
+  send_renewal(1, kLastSlotId);
+  EXPECT_EQ(unlock_guard(3, 1), Status::kDelay);
+  EXPECT_EQ(unlock_guard(4, 0), Status::kOk);
 }
 
 TEST_P(ArrivalOrderTest, UnlockWaitsForEachEarlierXidButNoLaterOne) {
@@ -498,6 +574,8 @@ TEST_F(UndrainedResendTest, RetryOfTheFirstLockWaitsForTheWritesThatItOvertook) 
   }
   EXPECT_EQ(write_ledger(), Status::kIo);
   kernel_->highest_slot_id = 1;
+  EXPECT_EQ(kernel_->lock_record(guard, 0), Status::kGrace);
+  kernel_->highest_slot_id = 0;
   EXPECT_EQ(kernel_->lock_record(guard, 0), Status::kOk);
 }
 

@@ -31,14 +31,34 @@ void advance_counter(ArrivalOrder& order, uint32_t xid, bool is_reversed) {
   highest = counter;
 }
 
+void mark_reassigned_slots(ArrivalOrder& order, uint32_t slot_count, uint64_t request_count) {
+  auto& slots = order.reassigned_slots;
+  if (slots.size() < slot_count) slots.resize(slot_count);
+  for (uint32_t slot_id = 0; slot_id < slot_count; ++slot_id) {
+    slots[slot_id] = std::min(slots[slot_id].value_or(request_count), request_count);
+  }
+}
+
+void clear_reassigned_slots(ArrivalOrder& order, const nfs::SequenceArgs& sequence) {
+  auto& slots = order.reassigned_slots;
+  if (sequence.highest_slot_id < slots.size()) slots.resize(sequence.highest_slot_id + 1);
+  if (sequence.slot_id < slots.size()) slots[sequence.slot_id].reset();
+}
+
 }  // namespace
 
-void record_arrival(ArrivalOrder& order, uint32_t xid, const nfs::SequenceArgs& sequence) {
+void record_arrival(ArrivalOrder& order, uint32_t xid, const nfs::SequenceArgs& sequence,
+                    uint32_t full_slot_count) {
   if (++order.request_count % kMaxGapAge == 0) {
     std::erase_if(order.gaps,
                   [&](const auto& gap) { return gap.second + kMaxGapAge <= order.request_count; });
   }
-  if (order.gaps.erase(xid) > 0) return;
+  // An overtaken request reports the slots as of an earlier time.
+  if (const auto gap = order.gaps.extract(xid)) {
+    return mark_reassigned_slots(order, full_slot_count, gap.mapped());
+  }
+  clear_reassigned_slots(order, sequence);
+  mark_reassigned_slots(order, full_slot_count, order.request_count);
   for (const bool is_reversed : {false, true}) advance_counter(order, xid, is_reversed);
   // No other request had a slot, so none of the missing ones will arrive.
   if (sequence.highest_slot_id == 0) order.gaps.clear();
@@ -49,7 +69,9 @@ bool have_earlier_requests_arrived(const Compound& compound, uint64_t key) {
   const auto entry = order.barriers.extract(key);
   if (!entry && compound.is_slot_table_full) return false;
   const uint64_t barrier = entry ? entry.mapped() : order.request_count;
-  if (std::ranges::none_of(order.gaps, [&](const auto& gap) { return gap.second <= barrier; })) {
+  if (std::ranges::none_of(order.gaps, [&](const auto& gap) { return gap.second <= barrier; }) &&
+      std::ranges::none_of(order.reassigned_slots,
+                           [&](const auto& count) { return count && *count <= barrier; })) {
     return true;
   }
   if (order.barriers.size() >= kMaxBarrierCount) order.barriers.clear();

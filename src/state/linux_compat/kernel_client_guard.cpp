@@ -50,7 +50,9 @@ void KernelClientGuard::record_request(const nfs::SequenceArgs& sequence) {
   if (!is_kernel_client()) return;
   const uint32_t last_slot_id = compound_.session->fore_channel.max_requests - 1;
   compound_.is_slot_table_full = last_slot_id > 0 && sequence.highest_slot_id >= last_slot_id;
-  record_arrival(compound_.get_client().kernel.arrival_order, compound_.xid, sequence);
+  record_arrival(compound_.get_client().kernel.arrival_order, compound_.xid, sequence,
+                 compound_.is_slot_table_full ? last_slot_id + 1 : 0);
+  acknowledge_refusals(compound_.get_server(), compound_.get_client(), sequence);
   record_drain_request(compound_, sequence);
   advance_resend_window(compound_.get_server(), compound_.get_client(), sequence);
 }
@@ -102,8 +104,8 @@ Status KernelClientGuard::begin_change(uint64_t key, bool survives_its_program,
   Client& client = compound_.get_client();
   const std::scoped_lock lock{client.mutex};
   record_change_slot(compound_);
-  RANGEFS_ASSIGN_OR_RETURN(entry_key,
-                           begin_attempt(compound_.get_server(), client, key, written_bytes));
+  RANGEFS_ASSIGN_OR_RETURN(entry_key, begin_attempt(compound_.get_server(), client, key,
+                                                    compound_.call.slot_id, written_bytes));
   compound_.progress.pending_change = {entry_key, survives_its_program};
   return Status::kOk;
 }
@@ -123,6 +125,10 @@ Status KernelClientGuard::finish_operation(Status status) {
   if (const auto change = std::exchange(compound_.progress.pending_change, std::nullopt)) {
     const bool causes_retry = status == Status::kDelay || status == Status::kGrace;
     const std::scoped_lock lock{compound_.get_client().mutex};
+    if (status == Status::kIo &&
+        compound_.get_client().kernel.pending_changes.at(change->key).is_superseded) {
+      record_refusal(compound_.get_client(), change->key, compound_.call.slot_id);
+    }
     end_attempt(compound_.get_server(), compound_.session->client, change->key,
                 causes_retry && change->survives_its_program);
   }

@@ -21,6 +21,7 @@ bool is_pending(const PendingChange& change, LeaseTime now) {
 void erase_if_finished(const ServerState& server, KernelClientState& state, uint64_t key) {
   const auto entry = state.pending_changes.find(key);
   if (entry == state.pending_changes.end() || entry->second.refused_retry_count > 0 ||
+      entry->second.unacknowledged_refusal_count > 0 ||
       is_pending(entry->second, server.get_lease_time())) {
     return;
   }
@@ -36,6 +37,7 @@ auto& add_change(KernelClientState& state, uint64_t key, LeaseTime now) {
   if (PendingChange& change = entry.second; !is_pending(change, now)) {
     change = {.start_time = now,
               .refused_retry_count = change.refused_retry_count,
+              .unacknowledged_refusal_count = change.unacknowledged_refusal_count,
               .is_stored = change.is_stored};
   }
   return entry;
@@ -44,10 +46,11 @@ auto& add_change(KernelClientState& state, uint64_t key, LeaseTime now) {
 }  // namespace
 
 NfsResult<uint64_t> begin_attempt(ServerState& server, Client& client, uint64_t key,
-                                  std::optional<WrittenBytes> written_bytes) {
+                                  uint32_t slot_id, std::optional<WrittenBytes> written_bytes) {
   auto& [entry_key, change] = add_change(client.kernel, key, server.get_lease_time());
   if (change.refused_retry_count > 0) {
     --change.refused_retry_count;
+    record_refusal(client, entry_key, slot_id);
     store_change(server, client, entry_key, change);
     erase_if_finished(server, client.kernel, entry_key);
     return Failure{Status::kIo};
@@ -56,6 +59,31 @@ NfsResult<uint64_t> begin_attempt(ServerState& server, Client& client, uint64_t 
   ++change.executing_count;
   if (entry_key != kOverflowKey) change.written_bytes = written_bytes;
   return entry_key;
+}
+
+void record_refusal(Client& client, uint64_t key, uint32_t slot_id) {
+  // Two sessions of one client can have the slot at once.
+  if (client.kernel.refusals.try_emplace(slot_id, ChangeRefusal{key}).second) {
+    ++client.kernel.pending_changes.at(key).unacknowledged_refusal_count;
+  }
+}
+
+void acknowledge_refusals(ServerState& server, Client& client, const nfs::SequenceArgs& sequence) {
+  auto& refusals = client.kernel.refusals;
+  for (auto entry = refusals.begin(); entry != refusals.end();) {
+    auto& [slot_id, refusal] = *entry;
+    // Linux may have encoded the first request on another slot before the refused one.
+    const bool is_fresh = sequence.slot_id == 0 && std::exchange(refusal.has_used_first_slot, true);
+    if (slot_id != sequence.slot_id && !(is_fresh && sequence.highest_slot_id < slot_id)) {
+      ++entry;
+      continue;
+    }
+    PendingChange& change = client.kernel.pending_changes.at(refusal.key);
+    --change.unacknowledged_refusal_count;
+    store_change(server, client, refusal.key, change);
+    erase_if_finished(server, client.kernel, refusal.key);
+    entry = refusals.erase(entry);
+  }
 }
 
 void end_attempt(ServerState& server, const std::shared_ptr<Client>& client, uint64_t key,
@@ -92,6 +120,7 @@ void adopt_stored_changes(ServerState& server, const std::shared_ptr<Client>& cl
         .awaited_retry_count = std::max(lost_count, row.retry_count + row.refused_retry_count) -
                                row.refused_retry_count,
         .refused_retry_count = row.refused_retry_count,
+        .unacknowledged_refusal_count = change.unacknowledged_refusal_count,
         .is_superseded = row.is_superseded,
         .is_stored = true};
     if (row.written_file_id != 0) {

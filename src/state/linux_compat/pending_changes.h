@@ -22,10 +22,17 @@ namespace rangefs {
 /// reply that causes a retry, because an identical request may have been taken for that retry.
 inline constexpr Duration kRetryMargin = std::chrono::milliseconds{300};
 
-/// Starts an attempt of the change with `key`, and returns the key for `end_attempt`. Fails if the
-/// attempt is an overdue retry.
+/// Starts an attempt of the change with `key` on `slot_id`, and returns the key for `end_attempt`.
+/// Fails if the attempt is an overdue retry.
 NfsResult<uint64_t> begin_attempt(ServerState& server, Client& client, uint64_t key,
-                                  std::optional<WrittenBytes> written_bytes);
+                                  uint32_t slot_id, std::optional<WrittenBytes> written_bytes);
+
+/// The reply on `slot_id` refuses an attempt of the change with `key`. Until the client has shown
+/// that it has that reply, a restarted server refuses one more attempt.
+void record_refusal(Client& client, uint64_t key, uint32_t slot_id);
+
+/// Call for each new request. Forgets the refusals whose slots it shows to be reused or free.
+void acknowledge_refusals(ServerState& server, Client& client, const nfs::SequenceArgs& sequence);
 
 /// `is_retried` is whether Linux will send the request again, even if its program is killed.
 void end_attempt(ServerState& server, const std::shared_ptr<Client>& client, uint64_t key,

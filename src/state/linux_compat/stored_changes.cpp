@@ -13,12 +13,13 @@ void store_change(ServerState& server, Client& client, uint64_t key, PendingChan
   }
   create_client_record(server, client);  // A RENAME needs no open file.
   const WrittenBytes bytes = change.written_bytes.value_or(WrittenBytes{});
-  const PendingChangeRow row{.retry_count = change.awaited_retry_count + change.executing_count,
-                             .refused_retry_count = change.refused_retry_count,
-                             .is_superseded = change.is_superseded,
-                             .written_file_id = bytes.file_id,
-                             .first_offset = bytes.range.first,
-                             .last_offset = bytes.range.last};
+  const PendingChangeRow row{
+      .retry_count = change.awaited_retry_count + change.executing_count,
+      .refused_retry_count = change.refused_retry_count + change.unacknowledged_refusal_count,
+      .is_superseded = change.is_superseded,
+      .written_file_id = bytes.file_id,
+      .first_offset = bytes.range.first,
+      .last_offset = bytes.range.last};
   RecoveryStore& store = server.store;
   const RowKey row_key{client.record_id, key};
   const auto stored_row = store.find_row<PendingChangeRow>(row_key);

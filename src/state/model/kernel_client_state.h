@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <set>
+#include <vector>
 
 #include "locks/lock_types.h"
 #include "state/model/timer_queue.h"
@@ -28,9 +29,16 @@ struct PendingChange {
   uint32_t executing_count = 0;
   uint32_t awaited_retry_count = 0;
   uint32_t refused_retry_count = 0;           ///< Retries that were overdue, and so must fail.
+  uint32_t unacknowledged_refusal_count = 0;  ///< See KernelClientState::refusals.
   std::optional<WrittenBytes> written_bytes;  ///< Of a WRITE.
   bool is_superseded = false;  ///< Another request has changed those bytes since `start_time`.
   bool is_stored = false;      ///< It has a PendingChangeRow.
+};
+
+/// A reply that refuses an overdue or superseded change.
+struct ChangeRefusal {
+  uint64_t key = 0;
+  bool has_used_first_slot = false;  ///< A request has arrived on slot 0 since.
 };
 
 /// An executing operation that counts in a PendingChange.
@@ -58,7 +66,10 @@ struct ArrivalOrder {
   std::array<uint32_t, 2> highest_counters{};  ///< The highest xid, in each byte order.
   /// By missing xid: the `request_count` of the first request that overtook it.
   std::map<uint32_t, uint64_t> gaps;
-  /// By a hash of a postponed operation: the `request_count` up to which it waits for the gaps.
+  /// By slot that may have gone to a queued request which has yet to arrive: the `request_count`
+  /// of the report of a full table. Empty for the other slots.
+  std::vector<std::optional<uint64_t>> reassigned_slots;
+  /// By a hash of a postponed operation: the `request_count` up to which it waits for both.
   std::map<uint64_t, uint64_t> barriers;
 };
 
@@ -84,6 +95,8 @@ struct KernelClientState {
   std::map<uint64_t, PendingChange> pending_changes;  ///< By a hash of the request.
   std::map<uint64_t, LeaseTime> unlock_start_times;   ///< Of postponed LOCKUs, by a hash of each.
   std::map<uint64_t, uint64_t> unlock_drain_ids;  ///< Their requests to the peer groups, likewise.
+  /// By slot: the refusals that the client may not have received, and that a restart must repeat.
+  std::map<uint32_t, ChangeRefusal> refusals;
   ArrivalOrder arrival_order;
   SlotIdSet change_slot_ids;  ///< The slots whose latest request is a change.
   std::optional<QueueDrain> drain;
