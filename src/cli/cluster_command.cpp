@@ -19,6 +19,7 @@ constexpr std::chrono::seconds kVolumeTimeout{60};
 struct ClusterArguments {
   std::filesystem::path group_config;
   bool prints_json = false;
+  bool may_reassign = false;
   VolumeEntry volume;
   std::string mode = "1777";
 };
@@ -55,11 +56,13 @@ void add_volume_command(CLI::App& cluster, const std::shared_ptr<ClusterArgument
                               mode.find_first_not_of("01234567") == std::string::npos;
         return is_octal ? "" : "expected one to four octal digits";
       });
+  command->add_flag("--reassign", arguments->may_reassign,
+                    "After etcd has lost the volume map: allow a path that another group held");
   command->callback([arguments, command] {
     arguments->volume.mode = std::stoul(arguments->mode, nullptr, 8);
     const VolumeEntry& requested = arguments->volume;
-    const VolumeEntry added =
-        ClusterAdmin{arguments->group_config}.add_volume(requested, kVolumeTimeout);
+    const VolumeEntry added = ClusterAdmin{arguments->group_config}.add_volume(
+        requested, kVolumeTimeout, arguments->may_reassign);
     const auto is_ignored = [&](const char* option, uint32_t VolumeEntry::*field) {
       return command->count(option) > 0 && added.*field != requested.*field;
     };

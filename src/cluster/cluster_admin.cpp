@@ -107,11 +107,16 @@ ClusterAdmin::ClusterAdmin(const std::filesystem::path& group_config)
 
 VolumeMap ClusterAdmin::read_map() { return get_or_throw(client_.read_map()); }
 
-VolumeEntry ClusterAdmin::add_volume(const VolumeEntry& volume, Duration timeout) {
+VolumeEntry ClusterAdmin::add_volume(const VolumeEntry& volume, Duration timeout,
+                                     bool may_reassign) {
   const TimePoint deadline = BootClock::now() + timeout;
   const std::string path = get_or_throw(normalize_volume_path(volume.path));
-  VolumeMap map = get_or_throw(
-      client_.update_map([&](VolumeMap& changed) { return changed.add_volume(volume); }));
+  VolumeMap map = get_or_throw(client_.update_map([&](VolumeMap& changed) {
+    if (may_reassign && changed.lost_volumes.contains(path)) {
+      changed.lost_volumes.at(path).group = volume.group;
+    }
+    return changed.add_volume(volume);
+  }));
   while (true) {
     const VolumeEntry* entry = map.find_volume(path);
     if (entry == nullptr) {

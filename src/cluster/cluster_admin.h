@@ -13,7 +13,8 @@ class ClusterAdmin {
 
   /// Adds the volume and waits until clients can use it. After `timeout` the groups still finish.
   /// Returns its entry, which has another owner and mode than `volume` if it existed with those.
-  VolumeEntry add_volume(const VolumeEntry& volume, Duration timeout);
+  /// `may_reassign` allows the path of another group's lost volume.
+  VolumeEntry add_volume(const VolumeEntry& volume, Duration timeout, bool may_reassign = false);
   /// The groups with their primaries and load, the totals and the volumes. "ok" is false if a group
   /// has no primary or reports a problem.
   AdminJson describe_cluster();

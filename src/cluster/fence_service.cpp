@@ -73,6 +73,12 @@ LogPosition FenceService::apply_map(const VolumeMap& map) {
   return peers_->get_last_position();
 }
 
+std::map<std::string, std::string> FenceService::list_lost_volumes(const VolumeMap& map) {
+  const std::scoped_lock lock{mutex_};
+  if (!peers_) return {};
+  return peers_->list_lost_volumes(map);
+}
+
 Duration FenceService::update_fences() {
   if (const std::scoped_lock lock{mutex_}; !has_peer_groups()) return kPollInterval;
   const ClusterResult<bool> is_pending = update_table();

@@ -28,6 +28,8 @@ class FenceService {
   /// Takes the peer groups from `map`. The attached server must not serve before the first call.
   /// Returns the position that must be durable for a later primary to know them without etcd.
   LogPosition apply_map(const VolumeMap& map);
+  /// See `PeerGroups::list_lost_volumes`.
+  std::map<std::string, std::string> list_lost_volumes(const VolumeMap& map);
   DrainExchange& get_drains() { return drains_; }
 
  private:

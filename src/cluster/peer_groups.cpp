@@ -25,6 +25,13 @@ PeerGroups::PeerGroups(RecoveryStore& store, std::string group, std::string root
 
 void PeerGroups::apply_map(const VolumeMap& map) {
   const std::set<std::string> exchanging_groups = list_exchanging_groups();
+  // A store that was restored from a backup has no rows.
+  for (const auto& [path, lost] : map.lost_volumes) {
+    if (lost.group != group_ && !rows_.contains(path)) {
+      put_row({root_group_, path, lost.group, /*was_active=*/true,
+               exchanging_groups.contains(lost.group)});
+    }
+  }
   for (const VolumeEntry& volume : map.volumes) {
     const auto stored = rows_.find(volume.path);
     const bool is_stored = stored != rows_.end();
@@ -58,6 +65,14 @@ std::set<std::string> PeerGroups::list_exchanging_groups() const {
   std::set<std::string> groups;
   for (const auto& [path, row] : rows_) {
     if (row.exchanges_fences) groups.insert(row.group);
+  }
+  return groups;
+}
+
+std::map<std::string, std::string> PeerGroups::list_lost_volumes(const VolumeMap& map) const {
+  std::map<std::string, std::string> groups;
+  for (const auto& [path, row] : rows_) {
+    if (path != "/" && row.was_active && !map.has_active_volume(path)) groups[path] = row.group;
   }
   return groups;
 }

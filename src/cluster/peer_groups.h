@@ -21,6 +21,8 @@ class PeerGroups {
   [[nodiscard]] std::set<std::string> list_groups() const;
   /// Those that have ever had an entry in the FenceTable. The others may run release 0.4.0.
   [[nodiscard]] std::set<std::string> list_exchanging_groups() const;
+  /// By path: the groups of the volumes that have been active, and are not active in `map`.
+  [[nodiscard]] std::map<std::string, std::string> list_lost_volumes(const VolumeMap& map) const;
   /// Of the latest row that this object has put, or 0.
   [[nodiscard]] LogPosition get_last_position() const { return last_position_; }
 

@@ -36,6 +36,12 @@ std::set<std::string> list_unconfirmed_groups(const VolumeMap& map, const Pendin
       groups.insert(volume.group);
     }
   }
+  for (const auto& [path, lost] : map.lost_volumes) {
+    if (path.starts_with(prefix) && lost.group != root_group &&
+        !parent.confirmed_groups.contains(lost.group)) {
+      groups.insert(lost.group);
+    }
+  }
   return groups;
 }
 

@@ -133,10 +133,10 @@ ClusterResult<> restore_referral(Store& store, const VolumeEntry& volume) {
 
 std::map<std::string, FileSecurity> list_private_parents(const Store& store, const VolumeMap& map) {
   std::map<std::string, FileSecurity> parents;
-  for (const VolumeEntry& volume : map.volumes) {
+  const auto add_parents = [&](const std::string& volume_path) {
     FileId directory_id = kRootFileId;
     std::string path;
-    for (const std::string& name : split_volume_path(volume.path)) {
+    for (const std::string& name : split_volume_path(volume_path)) {
       const auto directory = store.get_metadata(directory_id);
       if (!directory || directory->type != FileType::kDirectory) break;
       if (const FileSecurity security = get_security(*directory); !is_searchable_by_all(security)) {
@@ -145,7 +145,9 @@ std::map<std::string, FileSecurity> list_private_parents(const Store& store, con
       path += "/" + name;
       directory_id = store.lookup_name(directory_id, name).value_or(0);
     }
-  }
+  };
+  for (const VolumeEntry& volume : map.volumes) add_parents(volume.path);
+  for (const auto& [path, lost] : map.lost_volumes) add_parents(path);
   return parents;
 }
 

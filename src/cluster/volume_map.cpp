@@ -33,8 +33,9 @@ static void from_json(const nlohmann::json& json, FileSecurity& security) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PendingParent, id, path, security, confirmed_groups)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LostVolume, group, has_parents)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeMap, last_volume_id, groups, volumes, parents,
-                                   pending_parents)
+                                   pending_parents, lost_volumes)
 
 namespace {
 
@@ -55,6 +56,29 @@ const VolumeEntry* VolumeMap::find_volume(const std::string& path) const {
   const auto volume = std::find_if(volumes.begin(), volumes.end(),
                                    [&](const VolumeEntry& entry) { return entry.path == path; });
   return volume == volumes.end() ? nullptr : &*volume;
+}
+
+bool VolumeMap::has_active_volume(const std::string& path) const {
+  const VolumeEntry* volume = find_volume(path);
+  return volume != nullptr && volume->state == VolumeState::kActive;
+}
+
+ClusterResult<> VolumeMap::check_lost_volumes(const VolumeEntry& volume) const {
+  for (const auto& [path, lost] : lost_volumes) {
+    if (path == volume.path && lost.group != volume.group) {
+      return tl::make_unexpected(
+          fmt::format("group \"{0}\" held it before etcd lost the volume map; pass --group {0}, or "
+                      "--reassign to abandon the files there",
+                      lost.group));
+    }
+    if (is_inside(path, volume.path) || is_inside(volume.path, path)) {
+      return tl::make_unexpected(
+          fmt::format("it overlaps the volume \"{}\", which group \"{}\" held before etcd lost the "
+                      "volume map; volumes do not nest",
+                      path, lost.group));
+    }
+  }
+  return {};
 }
 
 ClusterResult<> VolumeMap::add_volume(VolumeEntry volume) {
@@ -131,6 +155,7 @@ ClusterResult<VolumeMap> VolumeMapClient::decode_map(const EtcdClient::Entry& en
     auto json = nlohmann::json::parse(entry->value);
     json.emplace("parents", nlohmann::json::object());         // Absent before version 0.4.0.
     json.emplace("pending_parents", nlohmann::json::array());  // Absent before version 0.5.0.
+    json.emplace("lost_volumes", nlohmann::json::object());    // Likewise.
     if (json.at("version") == VolumeMap::kFormatVersion) return json.get<VolumeMap>();
     return tl::make_unexpected(
         fmt::format("etcd key {} has format version {}; this program reads version {}", key_,

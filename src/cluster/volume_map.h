@@ -61,6 +61,14 @@ struct PendingParent {
   bool operator==(const PendingParent&) const = default;
 };
 
+/// A volume that a group's store knows, and that is not active in the map, as after etcd has lost
+/// its data. Clients that know its group can still use it.
+struct LostVolume {
+  std::string group;
+  bool has_parents = false;  ///< `VolumeMap::parents` covers it.
+  bool operator==(const LostVolume&) const = default;
+};
+
 struct VolumeMap {
   static constexpr int kFormatVersion = 1;
   static constexpr size_t kMaxVolumeCount = 1000;
@@ -71,10 +79,14 @@ struct VolumeMap {
   /// By path: the root group's directories above a volume that not everyone may search.
   std::map<std::string, FileSecurity> parents;
   std::vector<PendingParent> pending_parents;
+  std::map<std::string, LostVolume> lost_volumes;  ///< By path.
   bool operator==(const VolumeMap&) const = default;
 
   /// Null if there is none.
   [[nodiscard]] const VolumeEntry* find_volume(const std::string& path) const;
+  [[nodiscard]] bool has_active_volume(const std::string& path) const;
+  /// Fails if `volume` would hide the files of a lost volume.
+  [[nodiscard]] ClusterResult<> check_lost_volumes(const VolumeEntry& volume) const;
   /// Normalizes `volume.path` and assigns the ID. Does nothing if the same group already has that
   /// volume without an `error`. Fails if the group is unknown, or if the path is inside or above
   /// another volume.

@@ -50,4 +50,16 @@ std::vector<std::string> VolumeRootFinder::list_lost_volumes(const VolumeMap& ma
   return lost_paths;
 }
 
+std::vector<std::string> VolumeRootFinder::list_inactive_roots(const VolumeMap& map) const {
+  std::vector<std::string> paths;
+  for (const FileId root_id : root_ids_) {
+    const auto entries = store_.list_directory(root_id, 0, 1);
+    if (!entries || entries->empty()) continue;
+    for (std::string& path : store_.list_paths(root_id)) {
+      if (!map.has_active_volume(path)) paths.push_back(std::move(path));
+    }
+  }
+  return paths;
+}
+
 }  // namespace rangefs

@@ -21,6 +21,8 @@ class VolumeRootFinder {
   void add_root(FileId directory_id) { root_ids_.insert(directory_id); }
   /// The paths of the referrals, and of the roots with entries, that are no volume of `map`.
   [[nodiscard]] std::vector<std::string> list_lost_volumes(const VolumeMap& map) const;
+  /// The paths of the roots with entries that are no active volume of `map`.
+  [[nodiscard]] std::vector<std::string> list_inactive_roots(const VolumeMap& map) const;
 
  private:
   struct Cursor {

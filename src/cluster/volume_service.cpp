@@ -119,9 +119,13 @@ ClusterResult<> VolumeService::update_entries(VolumeMap& map) {
   std::erase_if(group.monitor_addresses, [&](const auto& entry) {
     return options_.group.find_member(entry.first) == nullptr;
   });
+  for (auto& [path, group_name] : find_lost_volumes(map)) {
+    map.lost_volumes.try_emplace(path, LostVolume{std::move(group_name)});
+  }
   for (VolumeEntry& volume : map.volumes) {
     check_active_volume(volume);
-    advance_volume(volume);
+    advance_volume(map, volume);
+    if (volume.state == VolumeState::kActive) map.lost_volumes.erase(volume.path);
   }
   if (is_root_group()) {
     update_parents(map);
@@ -131,11 +135,21 @@ ClusterResult<> VolumeService::update_entries(VolumeMap& map) {
   return {};
 }
 
+std::map<std::string, std::string> VolumeService::find_lost_volumes(const VolumeMap& map) {
+  // A peer's row prevails: this group keeps the files of a path that was reassigned.
+  std::map<std::string, std::string> groups = fences_.list_lost_volumes(map);
+  for (std::string& path : root_finder_->list_inactive_roots(map)) {
+    groups.try_emplace(std::move(path), options_.group.name);
+  }
+  return groups;
+}
+
 void VolumeService::update_parents(VolumeMap& map) {
   const std::string& root_group = options_.group.name;
   // Before the store is read, so that a change that is made in between is in one of the two.
   const auto removed_parents = replace_pending_parents(map, server_->list_parent_restrictions());
   map.parents = list_private_parents(*store_, map);
+  for (auto& [path, lost] : map.lost_volumes) lost.has_parents = true;
   for (const PendingParent& parent : map.pending_parents) {
     if (!parent.confirmed_groups.empty() &&
         list_unconfirmed_groups(map, parent, root_group).empty()) {
@@ -155,7 +169,7 @@ void VolumeService::update_parents(VolumeMap& map) {
 
 /// Takes this group's step of a volume's creation. The state advances only after the directory is
 /// durable, so a new primary either has the directory or repeats the step.
-void VolumeService::advance_volume(VolumeEntry& volume) {
+void VolumeService::advance_volume(const VolumeMap& map, VolumeEntry& volume) {
   const bool creates_root =
       volume.state == VolumeState::kCreating && volume.group == options_.group.name;
   const bool creates_referral = volume.state == VolumeState::kLinking && is_root_group();
@@ -172,7 +186,9 @@ void VolumeService::advance_volume(VolumeEntry& volume) {
 
   const uint32_t stored_id = volume.id | (creates_referral ? kReferralVolumeFlag : 0);
   if (pending_volume_ids_[volume.path] != stored_id) {
-    if (const auto result = create_volume_directory(*store_, volume, stored_id); !result) {
+    const auto result = map.check_lost_volumes(volume).and_then(
+        [&] { return create_volume_directory(*store_, volume, stored_id); });
+    if (!result) {
       volume.state = VolumeState::kFailed;
       volume.error = fmt::format("on group \"{}\": {}", options_.group.name, result.error());
       return;
@@ -239,16 +255,31 @@ void VolumeService::apply_map() {
       local_paths.push_back(split_volume_path(volume.path));
     }
   }
+  creation_position_ = std::max(creation_position_, fences_.apply_map(*map_));
+  std::vector<std::vector<std::string>> lost_remote_paths;
+  std::set<std::string> withheld_paths = list_withheld_paths(*map_, options_.group.name);
+  for (const auto& [path, group] : find_lost_volumes(*map_)) {
+    if (group == options_.group.name) {
+      local_paths.push_back(split_volume_path(path));
+      const auto lost = map_->lost_volumes.find(path);
+      if (lost == map_->lost_volumes.end() || !lost->second.has_parents)
+        withheld_paths.insert(path);
+    } else if (is_root_group()) {
+      lost_remote_paths.push_back(split_volume_path(path));
+    }
+  }
   server_->set_remote_volumes(is_root_group() ? list_remote_volumes(*map_, options_.group.name)
                                               : std::vector<RemoteVolume>{},
-                              local_paths);
+                              local_paths, std::move(lost_remote_paths));
   if (!is_root_group()) {
+    // A path is withheld before its parents are dropped, and until they are set.
+    withheld_paths_.insert(withheld_paths.begin(), withheld_paths.end());
+    server_->set_withheld_paths(std::exchange(withheld_paths_, withheld_paths));
     server_->set_volume_parents(is_map_current_ ? std::optional{list_enforced_parents(*map_)}
                                                 : std::nullopt);
-    server_->set_withheld_paths(list_withheld_paths(*map_, options_.group.name));
+    server_->set_withheld_paths(std::move(withheld_paths));
   }
   server_->set_holds_namespace_root(is_root_group());
-  creation_position_ = std::max(creation_position_, fences_.apply_map(*map_));
   is_map_applied_ = true;
 }
 

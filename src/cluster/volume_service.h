@@ -51,7 +51,9 @@ class VolumeService {
  private:
   void run_updates(const std::stop_token& stop_token);
   ClusterResult<> update_entries(VolumeMap& map);
-  void advance_volume(VolumeEntry& volume);
+  /// By path: the groups of the volumes that this store knows, and that are not active in `map`.
+  std::map<std::string, std::string> find_lost_volumes(const VolumeMap& map);
+  void advance_volume(const VolumeMap& map, VolumeEntry& volume);
   void check_active_volume(VolumeEntry& volume);
   void record_directory_change();
   void update_parents(VolumeMap& map);
@@ -73,6 +75,7 @@ class VolumeService {
   std::optional<VolumeRootFinder> root_finder_;  ///< Of `store_`.
   TimePoint visibility_time_;  // From then on, every client sees the directories created so far.
   std::optional<VolumeMap> map_;
+  std::set<std::string> withheld_paths_;  ///< By the latest `apply_map`.
   uint64_t attachment_count_ = 0;
   /// `map_` was read after the server was attached, so it has all that an earlier primary
   /// confirmed.

@@ -103,7 +103,8 @@ void NfsServer::advance_time(TimePoint now) {
 }
 
 void NfsServer::set_remote_volumes(std::vector<RemoteVolume> volumes,
-                                   const std::vector<std::vector<std::string>>& local_paths) {
+                                   const std::vector<std::vector<std::string>>& local_paths,
+                                   std::vector<std::vector<std::string>> lost_paths) {
   const std::unique_lock lock{state_->volume_mutex};
   state_->remote_volumes.clear();
   state_->referral_ancestor_ids.clear();
@@ -115,10 +116,12 @@ void NfsServer::set_remote_volumes(std::vector<RemoteVolume> volumes,
     }
   };
   for (const auto& path : local_paths) add_ancestors(path);
+  state_->remote_paths = std::move(lost_paths);
   for (RemoteVolume& volume : volumes) {
-    add_ancestors(volume.path);
+    state_->remote_paths.push_back(volume.path);
     state_->remote_volumes[volume.volume_id] = std::move(volume);
   }
+  for (const auto& path : state_->remote_paths) add_ancestors(path);
 }
 
 void NfsServer::set_volume_parents(const std::optional<VolumeParents>& parents) {

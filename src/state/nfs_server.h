@@ -51,9 +51,11 @@ class NfsServer {
   void advance_time(TimePoint now);
 
   /// Replaces the locations of the referrals. The directories on their paths, and on the
-  /// `local_paths` of this server's volumes, cannot be renamed.
+  /// `local_paths` of this server's volumes, cannot be renamed. `lost_paths` are those of other
+  /// groups' volumes whose locations are unknown, and which clients may still use.
   void set_remote_volumes(std::vector<RemoteVolume> volumes,
-                          const std::vector<std::vector<std::string>>& local_paths = {});
+                          const std::vector<std::vector<std::string>>& local_paths = {},
+                          std::vector<std::vector<std::string>> lost_paths = {});
   /// Searching the directory at each path then also needs the permission of each FileSecurity.
   /// Without `parents` they are unknown, and a search outside the volumes gets NFS4ERR_DELAY.
   void set_volume_parents(const std::optional<VolumeParents>& parents);

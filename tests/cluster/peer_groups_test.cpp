@@ -37,6 +37,13 @@ TEST_F(PeerGroupsTest, NextPrimaryKnowsThePeersOfALostMap) {
   }
 }
 
+TEST_F(PeerGroupsTest, RestoredStoreLearnsThePeersOfALostMap) {
+  peers.apply_map({.lost_volumes = {{"/own", {"main"}}, {"/volume", {"east"}}}});
+  EXPECT_THAT(peers.list_groups(), ElementsAre("east"));
+  EXPECT_THAT(peers.list_lost_volumes({}), ElementsAre(testing::Pair("/volume", "east")));
+  EXPECT_THAT(peers.list_lost_volumes(make_map("east", VolumeState::kActive)), IsEmpty());
+}
+
 TEST_F(PeerGroupsTest, GroupWhoseVolumeIsReassignedIsNoPeer) {
   peers.apply_map(make_map("east", VolumeState::kActive));
   peers.apply_map(make_map("west", VolumeState::kActive));

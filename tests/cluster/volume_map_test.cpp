@@ -30,6 +30,18 @@ TEST(VolumeMapTest, RejectsUnknownGroupsAndOverlappingVolumes) {
   EXPECT_TRUE(map.add_volume({.path = "/a/bc", .group = "two"}));
 }
 
+TEST(VolumeMapTest, OnlyItsOwnGroupTakesThePathOfALostVolume) {
+  const VolumeMap map{.lost_volumes = {{"/a/b", {"one"}}}};
+  EXPECT_TRUE(map.check_lost_volumes({.path = "/a/b", .group = "one"}));
+  EXPECT_TRUE(map.check_lost_volumes({.path = "/a/bc", .group = "two"}));
+  EXPECT_THAT(map.check_lost_volumes({.path = "/a/b", .group = "two"}).error(),
+              HasSubstr("--group one"));
+  for (const char* path : {"/a", "/a/b/c"}) {
+    EXPECT_THAT(map.check_lost_volumes({.path = path, .group = "one"}).error(),
+                HasSubstr("overlaps"));
+  }
+}
+
 TEST(VolumeMapTest, ListsReferralsWithUniversalAddresses) {
   const VolumeMap map{
       .groups = {{"root", {}}, {"east", {{"192.0.2.1:2049", "[2001:db8::1]:258", "files-a:258"}}}},

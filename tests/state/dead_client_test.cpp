@@ -100,6 +100,14 @@ TEST_F(DeadClientTest, ReleaseWithoutAFenceIsIgnoredInACluster) {
   EXPECT_EQ(list_names(successor).size(), 2);
 }
 
+TEST_F(DeadClientTest, ReleaseWithoutAFenceIsIgnoredWhileTheVolumeMapIsLost) {
+  holder_.replace_connection();
+  TestClient& successor = add_client("successor");
+  server->set_remote_volumes({}, {}, {{"east"}});
+  release_client(successor);
+  EXPECT_EQ(list_names(successor).size(), 1);
+}
+
 TEST_F(DeadClientTest, ReleaseEndsTheGracePeriodOfAClientThatDiedDuringARestart) {
   restart_server();
   TestClient& successor = add_client("successor");

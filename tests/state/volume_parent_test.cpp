@@ -68,6 +68,13 @@ TEST_F(VolumeParentTest, AnUnconfirmedRestrictionFailsAndChangesNothing) {
   EXPECT_TRUE(server->list_parent_restrictions().empty());
 }
 
+TEST_F(VolumeParentTest, TheParentOfALostVolumeIsNeitherRestrictedAloneNorRemoved) {
+  server->set_remote_volumes({}, {}, {{"clients", "east"}});
+  EXPECT_EQ(run_chmod(0700), Status::kIo);
+  EXPECT_EQ(add_client("root").call_server(PutRootFhArgs{}, RemoveArgs{"clients"}).status,
+            Status::kPerm);
+}
+
 TEST_F(VolumeParentTest, AnAbandonedRestrictionIsWithdrawn) {
   add_remote_volume({"clients", "east"});
   send_chmod(0700);

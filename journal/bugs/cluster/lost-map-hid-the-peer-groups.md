@@ -15,7 +15,7 @@ the map assigns its path to another group, so a retired group is not awaited for
 | Derive them from the referrals in the store | That takes a walk of the directories, and a referral does not name its group. |
 | Always recall change leases | It leaves the fences and drains, and a notice must still know which groups to wait for. |
 
-**Not covered.** Backups lack the rows, so a root group that is restored while etcd is empty has no peers until `add-volume`.
+**Not covered.** Backups lack the rows, so a root group that is restored while etcd is empty has no peers until `add-volume`. [The list of lost volumes](lost-map-forgot-the-volumes.md) later closed that.
 
 **Tests.** `cluster/lost_map_disables_change_leases`, `cluster/lost_fence_table_confirms_fence`, `PeerGroupsTest`. The first deletes only the map: without its own key, a
 group cannot replace a primary that a loaded host has delayed.

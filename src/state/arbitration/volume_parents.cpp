@@ -10,11 +10,11 @@ constexpr Duration kPollInterval = std::chrono::milliseconds{50};
 /// The path of `directory`, if a volume of another group is below it.
 std::optional<std::string> find_parent_path(ServerState& server, const FileMetadata& directory) {
   const std::shared_lock lock{server.volume_mutex};
-  if (directory.volume_id != 0 || server.remote_volumes.empty()) return std::nullopt;
+  if (directory.volume_id != 0 || server.remote_paths.empty()) return std::nullopt;
   for (const std::string& path : server.store.list_paths(directory.file_id)) {
     const std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty{});
-    for (const auto& [volume_id, volume] : server.remote_volumes) {
-      if (std::ranges::mismatch(names, volume.path).in1 == names.end()) return path;
+    for (const auto& volume_path : server.remote_paths) {
+      if (std::ranges::mismatch(names, volume_path).in1 == names.end()) return path;
     }
   }
   return std::nullopt;

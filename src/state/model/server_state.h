@@ -150,6 +150,8 @@ struct ServerState {
 
   std::shared_mutex volume_mutex;
   std::map<uint32_t, RemoteVolume> remote_volumes;
+  /// Of `remote_volumes`, and of the other groups' volumes that the volume map has lost.
+  std::vector<std::vector<std::string>> remote_paths;
   absl::btree_set<FileId> referral_ancestor_ids;
   std::set<std::string> withheld_paths;  ///< See `NfsServer::set_withheld_paths`.
   std::atomic<bool> has_withheld_paths = false;

@@ -51,7 +51,7 @@ std::vector<std::shared_ptr<Client>> list_disconnected_clients(ServerState& serv
 /// client that followed a referral has a suffix.
 bool may_use_other_groups(ServerState& server, const ClientName& name) {
   const std::shared_lock lock{server.volume_mutex};
-  return !server.remote_volumes.empty() ||
+  return !server.remote_paths.empty() ||
          !name.owner.ends_with(nfs::find_instance_token(name.owner));
 }
 
