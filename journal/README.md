@@ -285,6 +285,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [A repeated import split a hard link](bugs/backup/repeated-import-splits-links.md)
 - [A restore refused files that fit in their quota (41.7)](bugs/backup/restore-charged-growth-of-other-trees.md)
 - [A full quota refused a restore that only overwrites (41.5)](bugs/backup/restore-counted-zeros-as-growth.md)
+- [A restore filled a directory before it made it private (46.1)](bugs/backup/restore-exposed-a-private-directory.md)
 - [A restore left earlier data under the current permissions (41.1)](bugs/backup/restore-exposed-data-after-refused-chown.md)
 - [A restore that filled the disk left many files partly restored (6.37)](bugs/backup/restore-filled-the-disk.md)
 - [A live restore overwrote a renamed file](bugs/backup/restore-follows-renames.md)
@@ -308,6 +309,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [A huge sparse file prevented a restore](bugs/backup/sparse-file-exceeds-spool.md)
 - [A standby's backup did not wait for resent writes (6.13)](bugs/backup/standby-backup-preceded-resends.md)
 - [A terminated restore began to overwrite files](bugs/backup/terminated-restore-continues.md)
+- [Three faults after a restore (46.2, 46.3, 46.9)](bugs/backup/three-faults-after-a-restore.md)
 - [Text after a backup prevented its restore](bugs/backup/trailing-text-prevents-restore.md)
 - [An empty store's backup replaced a backup of 0.1.0](bugs/backup/version-1-backup-replaced.md)
 
@@ -362,6 +364,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [A volume's parent could be renamed on its own group](bugs/cluster/cluster-volume-parent-rename.md)
 - [Cluster commands reported success for a lost or unchanged volume (15.11, 15.12)](bugs/cluster/commands-hid-lost-or-unchanged-volumes.md)
 - [Other groups refused the server's own mount (7.4)](bugs/cluster/host-mount-refused-by-other-groups.md)
+- [While the map was lost, the groups forgot their volumes (46.4, 46.5)](bugs/cluster/lost-map-forgot-the-volumes.md)
 - [A lost volume map hid the peer groups (43.1, fixed)](bugs/cluster/lost-map-hid-the-peer-groups.md)
 - [A new root primary lacks the host lists (43.4, open)](bugs/cluster/new-root-primary-lacks-the-host-lists.md)
 - [One group's outage stalls the others (8.8)](bugs/cluster/one-outage-stalls-other-groups.md)
@@ -481,6 +484,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [A damaged last copy was erased](bugs/replication/damaged-last-copy-was-erased.md)
 - [An earlier version rejoined an upgraded group](bugs/replication/earlier-version-rejoined-an-upgraded-group.md)
 - [An empty member of 0.3.0 stops a half-upgraded pair (7.24, open, not attempted)](bugs/replication/empty-earlier-member-stops-a-pair.md)
+- [Five leads in groups (46.8, 46.10 to 46.12)](bugs/replication/five-leads-in-groups.md)
 - [A full or restored etcd stopped a switchover](bugs/replication/full-etcd-stopped-a-switchover.md)
 - [A member that a snapshot had filled never caught up (5.24)](bugs/replication/full-member-never-caught-up.md)
 - [A standby with a full disk ignored SIGTERM and never rejoined (5.23)](bugs/replication/full-standby-spun.md)
@@ -564,6 +568,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [A restart undid a revocation (2.1)](bugs/state/revocation-undone-by-restart.md)
 - [A pause of the server failed the waiter of a silent holder](bugs/state/server-pause-failed-a-waiter.md)
 - [Two holders after a shorter lease and two restarts (2.4)](bugs/state/shortened-lease-overlap.md)
+- [Three more ways for a killed program's change to land late (46.6, 46.7)](bugs/state/three-late-changes-of-killed-programs.md)
 - [Two ways to truncate had the wrong checks (2.12)](bugs/state/truncation-checks.md)
 - [A crash removed a directory that another client had seen (11.4)](bugs/state/undurable-directory-entry.md)
 - [Starvation and waits of over a lease (2.16, 2.17): not fixed](bugs/state/unfixed-starvation-and-waits.md)
@@ -592,6 +597,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [The released reserve was allocated again before its use](bugs/storage/reserve-was-retaken.md)
 - [A restart lost the pool's latest growth](bugs/storage/restart-lost-free-space.md)
 - [Unused retained records refused writes for good](bugs/storage/retained-records-refused-writes.md)
+- [A rewrite outran the truncation that made its space (46.13)](bugs/storage/rewrite-outran-a-truncation.md)
 - [Small writes to a damaged block were discarded](bugs/storage/small-writes-to-damaged-block.md)
 - [Deleting a snapshot stopped a full store](bugs/storage/snapshot-deletion-filled-the-disk.md)
 - [A new snapshot was archived into a damaged history](bugs/storage/snapshot-joined-damaged-history.md)

@@ -166,6 +166,16 @@ TEST_P(GroupMemberTest, ReplacesAPrimaryWhoseDiskStalls) {
   EXPECT_LT(group_.measure_write_stall(), 1200ms);
 }
 
+TEST_P(GroupMemberTest, APrimaryWhoseDiskStallsSaysOnceWhyItHandsOver) {
+  primary_.is_disk_stalled = true;
+  std::optional<SwitchoverPolicy::Decision> handover;
+  ASSERT_NE(group_.run_until(
+                [&] { return handover || (handover = primary_.member->take_handover()); }, 5s),
+            kNever);
+  EXPECT_EQ(handover->reason, "its disk has stalled");
+  EXPECT_FALSE(primary_.member->take_handover());
+}
+
 TEST_P(CommitOnAllTest, RecoversWhenThePrimaryLosesEtcdAndAStandby) {
   group_.cut_links = {{"a", "etcd"}};
   group_.crash_node(other_standby_);

@@ -224,6 +224,7 @@ std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
   if (const auto decision = switchover.plan_switchover(view_, standbys, commits, now)) {
     if (decision->is_primary_slow) slow_handover_time_ = now;
     step_down(decision->successor, now);
+    handover_ = decision;
     return std::nullopt;
   }
   if (!commits.get_epoch_start()) return std::nullopt;

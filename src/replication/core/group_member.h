@@ -116,6 +116,10 @@ class GroupMember {
   [[nodiscard]] std::string get_planned_successor() const {
     return primary_ ? primary_->switchover.get_planned_successor() : std::string{};
   }
+  /// The decision by which this member has stepped down by itself since the previous call.
+  std::optional<SwitchoverPolicy::Decision> take_handover() {
+    return std::exchange(handover_, std::nullopt);
+  }
 
   /// Whether this primary has started the group anew, and some member has no copy to compare with.
   /// The log may then lack entries that an earlier group committed.
@@ -198,6 +202,7 @@ class GroupMember {
   bool is_process_rolled_back_ = false;
   Epoch echoed_epoch_ = 0;  ///< The latest whose elected member has had a prompt answer.
   TimePoint slow_handover_time_ = TimePoint::min();
+  std::optional<SwitchoverPolicy::Decision> handover_;
   uint64_t heartbeat_sequence_ = 0;
   TimePoint next_heartbeat_time_;
   TimePoint timer_run_time_;

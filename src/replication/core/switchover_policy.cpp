@@ -109,20 +109,22 @@ std::optional<SwitchoverPolicy::Decision> SwitchoverPolicy::plan_switchover(
       switchover_deadline_ = now + view.options.timing.standby_timeout;
     }
   }
-  if (is_switchover_due(view, standbys, commits, now)) {
+  if (const auto reason = find_switchover_reason(view, standbys, commits, now); !reason.empty()) {
     auto successor = select_successor(view, standbys, requested_successor_, now);
     if (!successor) successor = select_successor(view, standbys, {}, now);
-    if (successor) return Decision{std::move(*successor)};
+    if (successor) return Decision{std::move(*successor), reason};
   }
   if (auto successor = find_starved_standby(view, commits, now)) {
-    return Decision{std::move(*successor), true};
+    return Decision{std::move(*successor), "the standbys do not receive its log", true};
   }
   return std::nullopt;
 }
 
 // Standbys keep renewing the lease of a primary that they can reach, even if it cannot serve.
-bool SwitchoverPolicy::is_switchover_due(const GroupView& view, const StandbyTable& standbys,
-                                         const CommitTracker& commits, TimePoint now) const {
+std::string_view SwitchoverPolicy::find_switchover_reason(const GroupView& view,
+                                                          const StandbyTable& standbys,
+                                                          const CommitTracker& commits,
+                                                          TimePoint now) const {
   const GroupTiming& timing = view.options.timing;
   const bool is_disk_stalled =
       now - std::max(disk_progress_time_, view.resume_time) > timing.disk_timeout ||
@@ -137,8 +139,11 @@ bool SwitchoverPolicy::is_switchover_due(const GroupView& view, const StandbyTab
                                        view.has_older_member(commits.list_participants(view));
   const bool needs_space = now - free_space_time_ > timing.standby_timeout &&
                            have_two_standbys_space(view, standbys, now);
-  return is_disk_stalled || needs_etcd || exceeds_standby_version || needs_space ||
-         now >= switchover_deadline_;
+  if (is_disk_stalled) return "its disk has stalled";
+  if (needs_etcd) return "it cannot commit, and cannot reach etcd";
+  if (exceeds_standby_version) return "a standby runs an earlier release";
+  if (needs_space) return "its disk is full";
+  return now >= switchover_deadline_ ? "a planned handover has timed out" : "";
 }
 
 }  // namespace rangefs

@@ -11,6 +11,7 @@ class SwitchoverPolicy {
  public:
   struct Decision {
     std::string successor;
+    std::string_view reason;  ///< For the log. A string literal.
     /// The primary cannot feed its standbys, so its longer log must not be elected again.
     bool is_primary_slow = false;
   };
@@ -30,8 +31,11 @@ class SwitchoverPolicy {
   [[nodiscard]] const std::string& get_planned_successor() const { return planned_successor_; }
 
  private:
-  [[nodiscard]] bool is_switchover_due(const GroupView& view, const StandbyTable& standbys,
-                                       const CommitTracker& commits, TimePoint now) const;
+  /// Empty unless a switchover is due.
+  [[nodiscard]] std::string_view find_switchover_reason(const GroupView& view,
+                                                        const StandbyTable& standbys,
+                                                        const CommitTracker& commits,
+                                                        TimePoint now) const;
 
   TimePoint disk_progress_time_;
   TimePoint disk_parity_time_;  ///< When this disk last progressed, or kept up with the standbys.

@@ -250,6 +250,10 @@ std::string Coordinator::describe_unavailability(TimePoint now) const {
 }
 
 void Coordinator::log_changes(TimePoint now) {
+  if (const auto handover = member_.take_handover()) {
+    spdlog::warn("group {}: this member hands over to {}, because {}", config_.name,
+                 handover->successor, handover->reason);
+  }
   if (const auto& state = member_.get_state();
       state && (state->epoch != logged_state_.epoch || state->in_sync != logged_state_.in_sync)) {
     logged_state_ = *state;
