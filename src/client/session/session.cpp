@@ -308,6 +308,10 @@ void Session::handle_slot_reply(uint32_t slot_index, Status status, Reply& reply
     discard_session();
     return start_setup();
   }
+  // The client was revoked during the call. As after a lost reply, its reclaim shows what is lost.
+  if (status == Status::kExpired && has_extensions() && !needs_reclaim_) {
+    return handle_sequence_error(slot_index, status);
+  }
 
   if ((sequence.status_flags & nfs::kSequenceHasDurablePosition) != 0) {
     const uint64_t position = reply.take_durable_position();

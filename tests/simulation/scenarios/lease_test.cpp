@@ -61,6 +61,22 @@ TEST_F(ServerScenario, ALostLockFencesTheFileThatItGuards) {
   EXPECT_EQ(clerk_.read_record("data", 0).expect_success(), "");
 }
 
+TEST_F(ServerScenario, TheWaitingCallsOfARevokedClientWithoutLocksContinue) {
+  desktop_.open_and_lock("delegated", 0);
+  clerk_.open_and_lock("ledger", 0);
+  batch_job_.open_file("ledger").expect_success();
+  desktop_.pause_process(800ms);
+  const ScriptedCall open = batch_job_.open_file("delegated");
+  const ScriptedCall lock = batch_job_.lock_record("ledger", 0);
+  advance_time(100ms);
+  revoke_client(batch_job_);
+  advance_time(2s);
+  clerk_.unlock_record("ledger", 0).expect_success();
+
+  open.expect_success();
+  lock.expect_success(kScenarioLease + 2s);
+}
+
 TEST_F(TwoVolumeScenario, AFileThatIsOpenedAfterALossIsNotFenced) {
   clerk_.open_file("volume1_data").expect_success();
   batch_job_.open_and_lock("guard", 0);
