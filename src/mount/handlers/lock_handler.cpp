@@ -149,8 +149,8 @@ void LockHandler::set_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
   const auto acquire = [=, this, &inode, &handle] {
     acquire_lock(request, &inode, handle, file, add_prior_wait(change, start_time), pending);
   };
-  // A shared lock may be a downgrade.
-  lock->l_type == F_WRLCK ? acquire() : call_when_written_back(request, call, inode, acquire);
+  const bool may_downgrade = lock->l_type == F_RDLCK && call.has_exclusive_lock;
+  may_downgrade ? call_when_written_back(request, call, inode, acquire) : acquire();
 }
 
 void LockHandler::acquire_flock(fuse_req_t request, Inode& inode, OpenHandle& handle,
@@ -216,8 +216,9 @@ void LockHandler::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_in
   const auto acquire = [=, this, &inode, &handle, start_time = BootClock::now()] {
     acquire_flock(request, inode, handle, add_prior_wait(lock, start_time), caller);
   };
-  if (!is_exclusive) return call_when_written_back(request, call, inode, acquire);
-  if (!was_shared) return acquire();
+  if (!is_exclusive && call.has_exclusive_lock)
+    return call_when_written_back(request, call, inode, acquire);
+  if (!is_exclusive || !was_shared) return acquire();
   // As on a local file system, an upgrade first releases the shared lock. Otherwise two holders
   // that both upgrade would deadlock.
   unlock([=](const client::Result<void>& result) { reply_result(request, result, acquire); });
