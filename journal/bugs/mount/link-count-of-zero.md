@@ -23,4 +23,22 @@ for all of them, so it was dropped.
 
 **Closed later.** The refresh now runs once after each return to one link, for links and for all untraceable callers. It follows a wait
 for the inode's lock: a `stat` can see the new count before the unlinking thread has decremented the kernel's copy, and a refresh
-at that time would be undone. `--untraceable` passes. A link whose LOOKUP precedes another thread's unlink is not covered.
+at that time would be undone. `--untraceable` passes.
+
+**A link whose LOOKUP precedes another thread's unlink (45.2).** Two processes linked and unlinked one file beside a `stat` loop, and 434 of 3,260 links failed.
+No request of the link comes between that unlink and `vfs_link`, so the kernel must never take the new count before its own decrement. `LinkRemovalTable` knows the
+files of pending removals, until the removing thread's next request about the file, or for 1 s after the reply. Meanwhile the mount makes the kernel discard each
+reply's attributes; the program still gets those of a GETATTR. If the kernel needs a LOOKUP's size or mode, it gets a count that is too high by one, and no timeout.
+
+| Version | Failed links | Beside a writer |
+|---|---|---|
+| Before | 434 of 3,260 | 79 of 1,388 |
+| Hide only a count of 1; two removals in a row still take 3 to 0 | 43 of 5,799 | Not run |
+| Hide any count | 0 of 5,992 | 2 of 2,387 |
+| Also in a GETATTR that has waited for a refresh | Not run | 0 of 22,804 |
+
+The other option was to hold those replies until the inode's lock is free. But a GETATTR's caller can hold that lock, and a `stat` would wait behind any write.
+
+**Cost.** For that second, other threads' `stat` and `open` of the file send a GETATTR. While the kernel's count is too high, inotify misses the removal of the last name.
+
+**Test.** `mount/link-during-unlink-of-other-name`.

@@ -1,5 +1,6 @@
 #include "mount/handlers/attribute_handler.h"
 
+#include "mount/fuse/kernel_channel.h"
 #include "mount/process/thread_status.h"
 
 namespace rangefs::mount {
@@ -68,9 +69,23 @@ void AttributeHandler::finish_startup(const client::Attributes& root_attributes)
   for (fuse_req_t request : *requests) get_directory_attributes(request, root);
 }
 
+void AttributeHandler::hide_link_count(fuse_req_t request, const Inode& inode,
+                                       const client::Attributes& attributes, struct stat& status) {
+  if (!services_.link_removals.must_hide_link_count(inode, attributes, fuse_req_ctx(request)->pid))
+    return;
+  // A refresh needs the reply's size. For any other caller the kernel discards the reply, but gives
+  // it to the program.
+  if (credentials_.get_thread(request).process_id == getpid()) {
+    ++status.st_nlink;
+  } else {
+    KernelChannel::invalidate_attributes(inode.node_id);
+  }
+}
+
 void AttributeHandler::reply_attributes(fuse_req_t request, Inode& inode,
                                         const client::Attributes& attributes, Duration timeout) {
-  const struct stat status = make_stat(inode, attributes);
+  struct stat status = make_stat(inode, attributes);
+  hide_link_count(request, inode, attributes, status);
   fuse_reply_attr(request, &status, convert_to_seconds(timeout));
 }
 
@@ -115,7 +130,8 @@ void AttributeHandler::reply_file_attributes(InterruptMonitor::Ticket ticket, Th
     if (!interrupts_.finish_request(ticket)) return;
     if (!is_refreshed) return reply_attributes(ticket.request, *inode, attributes);
     inode->acls.record_report(attributes, BootClock::get_recent_time());
-    const struct stat status = convert_attributes(*inode, attributes);
+    struct stat status = convert_attributes(*inode, attributes);
+    hide_link_count(ticket.request, *inode, attributes, status);
     fuse_reply_attr(ticket.request, &status, 0);  // The refresh has overtaken it.
   };
   const auto is_current = [=] {

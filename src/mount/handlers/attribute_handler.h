@@ -18,8 +18,11 @@ class AttributeHandler {
   void handle_inode_lock_barrier(fuse_req_t request, fuse_ino_t node_id, const char* name);
 
  private:
-  static void reply_attributes(fuse_req_t request, Inode& inode,
-                               const client::Attributes& attributes, Duration timeout = {});
+  /// For the reply `status` to a GETATTR. See LinkRemovalTable.
+  void hide_link_count(fuse_req_t request, const Inode& inode, const client::Attributes& attributes,
+                       struct stat& status);
+  void reply_attributes(fuse_req_t request, Inode& inode, const client::Attributes& attributes,
+                        Duration timeout = {});
   /// For a GETATTR. If the file is open, first makes sure that the kernel's copy is no older.
   void reply_file_attributes(InterruptMonitor::Ticket ticket, Thread thread,
                              const std::shared_ptr<Inode>& inode,

@@ -19,6 +19,17 @@ constexpr std::chrono::seconds kPrivateDirectoryRestoreInterval{1};
 /// Lets the request loop read the FORGET requests that the kernel has already queued.
 constexpr std::chrono::milliseconds kForgetDelay{1};
 
+/// The kernel discards the attributes in `entry` unless it needs them. `entry` must get no timeout,
+/// so that no program sees them.
+void hide_link_count(const Inode& inode, const client::Attributes& attributes,
+                     fuse_entry_param& entry) {
+  ++entry.attr.st_nlink;
+  if (inode.kernel_size.is_exactly(attributes.size) &&
+      inode.kernel_permissions.is_exactly(attributes)) {
+    KernelChannel::invalidate_attributes(inode.node_id);
+  }
+}
+
 }  // namespace
 
 bool LookupHandler::is_search_checked(const Inode& directory, const client::Credentials& caller) {
@@ -44,7 +55,10 @@ fuse_entry_param LookupHandler::make_entry(fuse_ino_t parent, std::string_view n
                                            const client::Node& node) {
   Inode& inode = inodes_.add_reference(node);
   if (!inode.directory_id) wal_indexes_.record_name(inode, parent, name);
-  if (!inode.directory_id && node.attributes.link_count > 1) ++inode.multiple_link_report_count;
+  if (!inode.directory_id && node.attributes.link_count > 1) {
+    ++inode.multiple_link_report_count;
+    services_.link_removals.record_entry(parent, name, inode.node_id);
+  }
   if (inode.directory_id) inodes_.set_location(inode, parent, name);
   return {.ino = inode.node_id, .attr = make_stat_with_kernel_size(inode, node.attributes)};
 }
@@ -464,14 +478,19 @@ void LookupHandler::reply_entry(fuse_req_t request, fuse_ino_t parent, std::stri
       return restart_call(request, call, entry.ino, found);
     }
     if (!link_target.empty()) inodes_.set_link_target(inode, std::move(link_target));
+    const bool hides_link_count =
+        services_.link_removals.must_hide_link_count(inode, node.attributes, thread_id);
+    if (hides_link_count) hide_link_count(inode, node.attributes, entry);
     if (node.attributes.link_count == 1 &&
         inode.multiple_link_report_count != inode.refreshed_link_report_count &&
         may_be_linking(thread_id)) {
       return reply_after_link_count_refresh(request, call, entry);
     }
     // The kernel does not report the open of a FIFO or a device, which would end the timeout.
-    if (node.attributes.type == client::FileType::kRegular ||
-        node.attributes.type == client::FileType::kSymlink) {
+    if (hides_link_count) {
+      inodes_.revoke_attribute_timeout(inode);
+    } else if (node.attributes.type == client::FileType::kRegular ||
+               node.attributes.type == client::FileType::kSymlink) {
       entry.attr_timeout = inodes_.grant_attribute_timeout(inode, thread_id);
     } else if (inode.directory_id) {
       add_directory_timeout(inode, thread_id, entry);

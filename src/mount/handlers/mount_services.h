@@ -33,7 +33,7 @@ struct MountServices {
         scheduler(task_scheduler),
         allows_shared_mappings(has_shared_mappings_option),
         inodes(root),
-        kernel_cache(connection, inodes, mountpoint) {}
+        kernel_cache(connection, inodes, link_removals, mountpoint) {}
 
   /// False if the next path through `directory` must send a GETATTR: the server may deny its
   /// search, or a restarted call waits there.
@@ -52,6 +52,7 @@ struct MountServices {
   CredentialCache credentials;
 
   InodeTable inodes;
+  LinkRemovalTable link_removals;
   MappedInodeList mapped_inodes;
   HandleTable<OpenHandle> files;
   /// The library's deadlock detection keeps it after the mount has ended.

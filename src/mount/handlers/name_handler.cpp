@@ -216,7 +216,9 @@ void NameHandler::remove_file(fuse_req_t request, fuse_ino_t parent, const char*
                                                         client::Callback<void> callback) {
         client_.remove_async(handle, name, caller, std::move(callback), options);
       },
-      [=, this, &directory, name = std::string{name}](const client::Result<void>& result) {
+      [=, this, &directory, name = std::string{name},
+       removal = services_.link_removals.begin_removal(parent, name, fuse_req_ctx(request)->pid)](
+          const client::Result<void>& result) {
         temporary_files_.end_name(directory, name);
         finish_update(directory, update, {.removed_name = result ? std::string_view{name} : ""});
         if (!result) return reply_entry_error(request, result.error());
@@ -279,6 +281,8 @@ void NameHandler::rename_entry(fuse_req_t request, fuse_ino_t source_parent,
                              std::move(callback), options);
       },
       [=, this,
+       removal =
+           services_.link_removals.begin_removal(target_parent, target, fuse_req_ctx(request)->pid),
        moved = inodes_.find_directory(source_parent, source)](const client::Result<void>& result) {
         if (replaced && has_directory_moved(result)) {
           return reply_moved_target(request, client_, replaced->handle, modify_time, caller);

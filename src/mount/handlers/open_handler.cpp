@@ -179,9 +179,11 @@ void OpenHandler::finish_open(const Open& open, client::File file, uint64_t open
   // An earlier size would make a positioned write with unknown flags ambiguous.
   const uint64_t size = handle.file.get_node().attributes.size;
   const bool writes_at_offsets = handle.access != client::Access::kRead && !open.is_append_mode;
-  const bool has_missed_size = inode.kernel_size.get_latest() != size ||
-                               open_token != coherence_.begin_open() ||
-                               (writes_at_offsets && !inode.kernel_size.is_exactly(size));
+  const bool may_be_discarded = services_.link_removals.must_hide_link_count(
+      inode, handle.file.get_node().attributes, open.thread.thread_id);
+  const bool has_missed_size =
+      inode.kernel_size.get_latest() != size || open_token != coherence_.begin_open() ||
+      ((writes_at_offsets || may_be_discarded) && !inode.kernel_size.is_exactly(size));
   // A CREATE keeps its directory locked, which the refresh can need.
   if (has_missed_size && !is_create) {
     const auto reply = std::make_shared<CompletionGroup>(

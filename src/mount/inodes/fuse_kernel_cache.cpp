@@ -52,9 +52,11 @@ bool read_cached_status(const std::string& path, struct statx& status) {
 
 }  // namespace
 
-FuseKernelCache::FuseKernelCache(client::Client& client, InodeTable& inodes, std::string mountpoint)
+FuseKernelCache::FuseKernelCache(client::Client& client, InodeTable& inodes,
+                                 LinkRemovalTable& link_removals, std::string mountpoint)
     : client_(client),
       inodes_(inodes),
+      link_removals_(link_removals),
       mountpoint_(std::move(mountpoint)),
       directory_name_(make_random_name()) {
   directory_->node_id = reinterpret_cast<fuse_ino_t>(directory_.get());
@@ -238,10 +240,12 @@ bool FuseKernelCache::try_answer_lookup(fuse_req_t request, fuse_ino_t parent) {
         }
         if (!attributes) return static_cast<void>(fuse_reply_err(request, ENOENT));
         Inode& inode = inodes_.add_reference({handle, *attributes});
-        const fuse_entry_param entry{.ino = inode.node_id,
-                                     .attr = attempt->sets_size
-                                                 ? make_stat(inode, *attributes)
-                                                 : make_stat_with_kernel_size(inode, *attributes)};
+        fuse_entry_param entry{.ino = inode.node_id,
+                               .attr = attempt->sets_size
+                                           ? make_stat(inode, *attributes)
+                                           : make_stat_with_kernel_size(inode, *attributes)};
+        if (link_removals_.must_hide_link_count(inode, *attributes, thread_id))
+          ++entry.attr.st_nlink;
         fuse_reply_entry(request, &entry);
       });
   return true;

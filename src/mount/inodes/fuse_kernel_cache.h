@@ -6,6 +6,7 @@
 #include <string>
 
 #include "mount/inodes/inode_table.h"
+#include "mount/inodes/link_removal_table.h"
 #include "posix/coherence/kernel_cache.h"
 
 namespace rangefs::mount {
@@ -20,7 +21,8 @@ class FuseKernelCache final : public KernelCache {
   static constexpr std::string_view kBarrierName = "system.rangefs";
 
   /// `mountpoint` is a canonical path.
-  FuseKernelCache(client::Client& client, InodeTable& inodes, std::string mountpoint);
+  FuseKernelCache(client::Client& client, InodeTable& inodes, LinkRemovalTable& link_removals,
+                  std::string mountpoint);
 
   /// Of the mount. Call it before the first request.
   void set_device(dev_t device) { device_ = device; }
@@ -74,6 +76,7 @@ class FuseKernelCache final : public KernelCache {
   dev_t device_ = 0;
   client::Client& client_;
   InodeTable& inodes_;
+  LinkRemovalTable& link_removals_;
   const std::string mountpoint_;
   const std::string directory_name_;
   const std::shared_ptr<Inode> directory_ = std::make_shared<Inode>();
