@@ -16,3 +16,6 @@ be started, for 0.5 s at a time (`library/thread_limit_prevents_reclaim`). A spa
 every client.
 
 **Cost.** At the limit, renewals and recalls of other replica groups wait for each attempt.
+
+**A mount at its limit.** With a preloaded `pthread_create` that fails, the mount of 0.4.0 ended at its first refresh of a size. The current one (`ThreadLimitTest`) gave the right size
+after each of 200 locks and appends by another mount, with 608 refused threads.
