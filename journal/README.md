@@ -342,6 +342,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [A timeout did not say whether the call had an effect (1.12)](bugs/client/timeout-unknown-outcome-is-reported.md)
 - [A call that timed out can have had an effect (1.12): no fix exists](bugs/client/timeout-with-unknown-outcome.md)
 - [Two changes that the barrier did not track](bugs/client/untracked-changes.md)
+- [A waiting call failed at a revocation that lost nothing (45.3)](bugs/client/waiting-call-at-revocation.md)
 - [`write_and_unlock_async` released the owner's next lock](bugs/client/write-and-unlock-order.md)
 
 ## bugs/cluster
@@ -376,6 +377,7 @@ were squashed into d76fb8c7, and are not in the history.
 ## bugs/mount
 
 - [The mount aborted at a limit on threads](bugs/mount/abort-at-a-thread-limit.md)
+- [The mount sees neither the start nor the end of a call](bugs/mount/calls-across-the-end-of-a-fence.md)
 - [Most calls of 32-bit programs were not decoded (14.5)](bugs/mount/calls-of-32-bit-programs.md)
 - [Calls that succeeded on a fenced descriptor](bugs/mount/calls-on-fenced-descriptors.md)
 - [A list of changed files preceded their reopen](bugs/mount/change-list-preceded-a-reopen.md)
@@ -467,6 +469,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [`revoke --pid` left ways to write](bugs/mount/revoked-process-dependents.md)
 - [A reader saw a revoked process's stores](bugs/mount/revoked-stores-in-a-shared-page.md)
 - [Samba's oplocks gave one lock to two holders (14.9)](bugs/mount/samba-oplocks.md)
+- [A shared lock failed for another process's refused stores (45.1)](bugs/mount/shared-lock-reports-refused-stores.md)
 - [A sharer with a second descriptor passed the fence](bugs/mount/sharer-with-a-second-descriptor-passed-the-fence.md)
 - [SIGINT left an unused mount in place](bugs/mount/sigint-left-an-unused-mount.md)
 - [Squashed root passed a private directory through the mount's cache](bugs/mount/squashed-root-used-cached-names.md)

@@ -126,8 +126,9 @@ void LockHandler::set_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
   const off_t wal_shift = wal_indexes_.record_lock_request(inode, *lock);
   lock->l_start += wal_shift;
   client::LockRequest change = make_lock_request(info, *lock);
-  const WriteBackCall call =
+  WriteBackCall call =
       write_back_handler_.make_write_back_call(request, inode, handle, change.owner.id);
+  call.reports_failures = lock->l_type == F_UNLCK || call.has_exclusive_lock;
   if (lock->l_type == F_UNLCK) {
     const auto unlock = [=, &inode] {
       inode.locks.record_unlock(change.owner.id, change.range);
@@ -149,8 +150,8 @@ void LockHandler::set_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
   const auto acquire = [=, this, &inode, &handle] {
     acquire_lock(request, &inode, handle, file, add_prior_wait(change, start_time), pending);
   };
-  const bool may_downgrade = lock->l_type == F_RDLCK && call.has_exclusive_lock;
-  may_downgrade ? call_when_written_back(request, call, inode, acquire) : acquire();
+  // A shared lock may be a downgrade.
+  lock->l_type == F_WRLCK ? acquire() : call_when_written_back(request, call, inode, acquire);
 }
 
 void LockHandler::acquire_flock(fuse_req_t request, Inode& inode, OpenHandle& handle,
@@ -197,8 +198,9 @@ void LockHandler::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_in
       .owner = {handle.flock_owner_id,
                 static_cast<uint32_t>(process_id != 0 ? process_id : thread_id)},
       .timeout = operation & LOCK_NB ? client::kNoWait : kFlockTimeout};
-  const WriteBackCall call =
+  WriteBackCall call =
       write_back_handler_.make_write_back_call(request, inode, handle, lock.owner.id);
+  call.reports_failures = (operation & LOCK_UN) != 0 || call.has_exclusive_lock;
   const auto unlock = [lock, &inode, file = handle.file](client::Callback<void> callback) {
     inode.locks.record_unlock(lock.owner.id, lock.range);
     file.unlock_async(lock.range, lock.owner, std::move(callback));
@@ -216,9 +218,8 @@ void LockHandler::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_in
   const auto acquire = [=, this, &inode, &handle, start_time = BootClock::now()] {
     acquire_flock(request, inode, handle, add_prior_wait(lock, start_time), caller);
   };
-  if (!is_exclusive && call.has_exclusive_lock)
-    return call_when_written_back(request, call, inode, acquire);
-  if (!is_exclusive || !was_shared) return acquire();
+  if (!is_exclusive) return call_when_written_back(request, call, inode, acquire);
+  if (!was_shared) return acquire();
   // As on a local file system, an upgrade first releases the shared lock. Otherwise two holders
   // that both upgrade would deadlock.
   unlock([=](const client::Result<void>& result) { reply_result(request, result, acquire); });

@@ -42,6 +42,7 @@ void WriteBackHandler::resend_own_changes(const WriteBackCall& call, Inode& inod
                                           StatusCallback callback) {
   const auto finish = [this, call, file = inode.shared_from_this(),
                        callback = std::move(callback)](int error_number) {
+    if (!call.reports_failures) return callback(0);
     const bool has_loss =
         take_loss(*file, {call.thread.process_id, call.file_handle}, call.mappable_time);
     const bool has_notice = discard_notices_.take_notice(call.file_handle, call.thread.process_id);
@@ -55,6 +56,7 @@ void WriteBackHandler::write_back_pages(const WriteBackCall& call, Inode& inode,
   auto inodes = mapped_inodes_.list_inodes();
   std::erase_if(inodes, [](const auto& mapped) { return mapped->read_write_files.is_empty(); });
   const auto finish = [this, call, callback = std::move(callback)](int error_number) {
+    if (!call.reports_failures) return callback(0);
     const bool has_notice = discard_notices_.take_notice(call.file_handle, call.thread.process_id);
     callback(has_notice ? EIO : error_number);
   };
@@ -81,7 +83,9 @@ void WriteBackHandler::write_back_pages(const WriteBackCall& call, Inode& inode,
     const auto numbers =
         call.has_mappings ? list_shared_mappings(call.thread.thread_id) : std::vector<ino_t>{};
     for (const std::shared_ptr<Inode>& mapped : inodes) {
-      WriteBackCall user{.thread = call.thread, .mappable_time = TimePoint::max()};
+      WriteBackCall user{.thread = call.thread,
+                         .mappable_time = TimePoint::max(),
+                         .reports_failures = call.reports_failures};
       TimePoint first_open_time = TimePoint::max();
       for (const auto& [process_id, open_time] : coherence_.list_read_write_openers(*mapped)) {
         first_open_time = std::min(first_open_time, open_time);

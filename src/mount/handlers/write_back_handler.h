@@ -17,6 +17,8 @@ struct WriteBackCall {
   bool has_mappings = true;  ///< False during exit and execve.
   /// An unlock can fail with ETIMEDOUT and keep its lock. A close cannot, so it waits.
   bool may_time_out = false;
+  /// False for a shared lock that cannot be a downgrade. A later call reports them.
+  bool reports_failures = true;
 };
 
 /// Decides which stores an unlock, fsync or close sends to the server, and whom it tells of a
