@@ -35,6 +35,7 @@ class ClusterTest : public testing::Test {
     LocalGroupOptions options{
         .directory = directory_.get_path(name), .name = name, .serve_arguments = serve_arguments};
     options.root_group = "root";
+    options.primary_lease = std::chrono::seconds{1};  // Outlasts a brief stall of the host.
     LocalGroup group = launcher_.start_group(options);
     EXPECT_TRUE(wait_until([&] { return group.is_ready(); }));
     EXPECT_TRUE(wait_until(

@@ -109,7 +109,7 @@ void inject_random_fault(pid_t launcher, const std::filesystem::path& group_dire
   if (signal_number == SIGSTOP) kill(pid, SIGCONT);
 }
 
-// The faults differ between runs, as their timing would anyway. Use --gtest_repeat for more.
+// --gtest_random_seed selects other faults.
 TEST(FailureUnderLoadTest, RandomFaultsInAGroupLoseNoLockOrUpdate) {
   const TemporaryDirectory directory;
   ChildProcess launcher{{get_program_path(), "local-group", "--dir", directory.get_path("group"),
@@ -130,7 +130,7 @@ TEST(FailureUnderLoadTest, RandomFaultsInAGroupLoseNoLockOrUpdate) {
                          "desktops.locks_per_second=20"},
                         addresses);
   });
-  std::mt19937 random{std::random_device{}()};
+  std::mt19937 random(GTEST_FLAG_GET(random_seed));
   const TimePoint end_time = BootClock::now() + std::chrono::seconds{16};
   while (run.wait_for(std::chrono::milliseconds{random() % 1500}) == std::future_status::timeout) {
     if (BootClock::now() < end_time)

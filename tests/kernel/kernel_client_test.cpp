@@ -251,7 +251,9 @@ class KernelClusterTest : public KernelClientTest {
          .root_group = "root",
          .member_count = 2,
          .serve_arguments = {"--threads=1", "--log-size-mib=16", "--no-root-squash",
-                             fmt::format("--lease-seconds={}", lease_seconds)}});
+                             fmt::format("--lease-seconds={}", lease_seconds)},
+         // The proxies do not follow a failover, which a stall of the host could cause.
+         .primary_lease = std::chrono::seconds{4}});
     EXPECT_TRUE(wait_until([&] { return group.is_ready(); }));
     return group;
   }

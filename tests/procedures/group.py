@@ -40,6 +40,8 @@ class Group:
 
     def write_config(self):
         lines = ["name = 'main'", "secret_file = 'group.key'", f"etcd.endpoints = ['{ETCD_URL}']"]
+        # With the default, a brief stall of the host can replace the primary before a command.
+        lines.append("primary_lease_milliseconds = 1000")
         for member in self.members:
             lines += ["[[member]]", f"name = 'm{member}'", f"address = '{get_address(member)}'"]
         (self.directory / "group.toml").write_text("\n".join(lines))

@@ -13,6 +13,7 @@ constexpr uint64_t kSnapshotCount = 25;
 /// Set RANGEFS_PREVIOUS_PROGRAM to start the group with the program of an earlier release.
 TEST(SnapshotUpgradeTest, UpgradedMembersReceiveSnapshotsFromBothVersions) {
   TestGroup group;
+  group.extend_primary_lease();
   const char* variable = std::getenv("RANGEFS_PREVIOUS_PROGRAM");
   const std::string previous_program = variable != nullptr ? variable : get_program_path();
   group.program_path = previous_program;

@@ -91,6 +91,8 @@ INSTANTIATE_TEST_SUITE_P(StartsWithThePrimary, RollingUpgradeTest, testing::Bool
 
 TEST_P(RollingUpgradeTest, KeepsLocksAndWritesWhileEachMemberRestarts) {
   TestGroup group;
+  // A failover from the last member of the earlier version would exclude that member.
+  group.extend_primary_lease();
   if (const char* program = std::getenv("RANGEFS_PREVIOUS_PROGRAM")) group.program_path = program;
   group.start_all();
   const auto client = connect_client(group.get_nfs_addresses());

@@ -128,6 +128,8 @@ LocalGroup LocalLauncher::start_group(const LocalGroupOptions& options) {
         {"name", name}, {"address", reserve_address()}, {"nfs_address", member.nfs_address}});
   }
   std::ostringstream config;
+  if (options.primary_lease.count() != 0)
+    config << "primary_lease_milliseconds = " << options.primary_lease.count() << '\n';
   config << toml::table{{"name", options.name},
                         {"root_group",
                          options.root_group.empty() ? options.name : options.root_group},

@@ -38,6 +38,7 @@ struct LocalGroupOptions {
   size_t member_count = 3;
   uint16_t first_nfs_port = 0;  ///< The members use consecutive ports. 0 selects free ones.
   std::vector<std::string> serve_arguments;
+  std::chrono::milliseconds primary_lease{};  ///< 0 selects the default.
 };
 
 /// Runs one etcd and any number of groups. Each process logs to a file beside its data directory,

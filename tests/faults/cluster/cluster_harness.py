@@ -82,7 +82,7 @@ class Group:
         self.write_config()
 
     def write_config(self):
-        lines = [f'name = "{self.name}"', 'secret_file = "group.key"']
+        lines = [f'name = "{self.name}"', 'secret_file = "group.key"', common.PRIMARY_LEASE_SETTING]
         lines += [
             f'root_group = "{self.cluster.root_name}"',
             "[etcd]",

@@ -11,12 +11,16 @@ from common.scenario import IS_CONTROL, report_scenario
 from common.waiting import BackgroundCall, HarnessError, poll_until, wait_until
 from common.workspace import Workspace, is_mounted
 
+# With the default of 400 ms, a brief stall of the host can replace the primary that a script uses.
+PRIMARY_LEASE_SETTING = "primary_lease_milliseconds = 1000"
+
 __all__ = [
     "Agent",
     "BUILD_DIRECTORY",
     "BackgroundCall",
     "HarnessError",
     "IS_CONTROL",
+    "PRIMARY_LEASE_SETTING",
     "PROGRAM",
     "Workspace",
     "find_free_port",

@@ -78,7 +78,7 @@ class Group(common.Workspace):
         self.members = []
         self.processes = {}
         self.serve_options = []
-        self.group_settings = []
+        self.group_settings = [common.PRIMARY_LEASE_SETTING]
         self.log_size_mib = 16
         (self.directory / "group.key").touch(0o600)
         (self.directory / "group.key").write_text(secrets.token_hex(32))
@@ -91,6 +91,9 @@ class Group(common.Workspace):
             + marks
             + "}\nchain drops { type filter hook input priority 0; }\n}\n"
         )
+
+    def use_default_timing(self):
+        self.group_settings = []
 
     @staticmethod
     def run_nft(script):

@@ -33,6 +33,7 @@ def limit_member_links(group):
 
 
 def run_test(group):
+    group.use_default_timing()
     group.start_group("abc")
     with group.connect_client() as client, client.open("ledger", "c+") as ledger:
         ledger.write(0, os.urandom(1 << 20))

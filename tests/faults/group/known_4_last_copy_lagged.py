@@ -16,7 +16,7 @@ from group_harness import IS_CONTROL, run_scenario, wait_until
 
 def run_test(group):
     if IS_CONTROL:
-        group.group_settings = ["lag_tolerance_milliseconds = 60000"]
+        group.group_settings.append("lag_tolerance_milliseconds = 60000")
     group.enable_disk_faults()
     group.start_group("abc")
     ledger = group.connect_client().open("ledger", "c+")

@@ -19,6 +19,7 @@ from group_harness import (
 
 
 def run_test(group):
+    group.use_default_timing()
     name = "a" if "--primary-disk" in sys.argv else "c"
     group.enable_disk_faults()
     group.start_group("abc")

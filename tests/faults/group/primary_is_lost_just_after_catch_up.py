@@ -15,6 +15,7 @@ from group_harness import IS_CONTROL, make_record, poll_until, run_scenario
 
 
 def run_test(group):
+    group.use_default_timing()
     group.enable_disk_faults()
     group.start_group("abc")
     ledger = group.connect_client().open("ledger", "c+")

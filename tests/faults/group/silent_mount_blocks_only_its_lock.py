@@ -21,6 +21,7 @@ HELD_OFFSET = RECORD_SIZE
 
 
 def run_test(group):
+    group.use_default_timing()
     group.serve_options = [f"--lease-seconds={LEASE_SECONDS}"]
     group.start_group("abc")
     ledger = group.connect_client(delegations=False).open("ledger", "c+", permissions=0o666)

@@ -48,6 +48,7 @@ while not os.path.exists(stop_path):
 
 
 def run_test(group):
+    group.use_default_timing()
     names = "ab" if "--pair" in sys.argv else "abc"
     mountpoint = create_mountpoint(group)
     stop_path = group.directory / "stop"

@@ -22,6 +22,7 @@ from group_harness import (
 
 
 def run_test(group):
+    group.use_default_timing()
     lagging, holder = ("a", "c") if "--primary-disk" in sys.argv else ("c", "a")
     group.enable_disk_faults()
     group.start_group("abc")

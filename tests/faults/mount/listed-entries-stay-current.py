@@ -153,4 +153,5 @@ def list_during_changes():
         return [0] * len(tasks), [process.exitcode for process in processes]
 
 
+random.seed(1)
 run_scenario(list_during_changes)

@@ -148,6 +148,7 @@ class Group:
             key.write(os.urandom(32).hex())
         text = (
             f'name = "{group_name}"\nsecret_file = "{group_name}.key"\n{settings}\n'
+            f"{common.PRIMARY_LEASE_SETTING}\n"
             '[etcd]\nendpoints = ["http://127.0.0.1:2379"]\n'
         )
         self.members = []

@@ -196,4 +196,5 @@ def run(workspace):
     return difference is None, expected, difference or expected
 
 
+random.seed(1)
 run_scenario(run)

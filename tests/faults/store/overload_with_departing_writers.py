@@ -90,4 +90,5 @@ def run(workspace):
     return max(waits) < MAX_WAIT_SECONDS, expected, f"the longest wait is {max(waits):.1f} s"
 
 
+random.seed(1)
 run_scenario(run)
