@@ -625,4 +625,5 @@ were squashed into d76fb8c7, and are not in the history.
 - [A test reconnected to a session that had expired](bugs/testing/silent-host-lost-its-session.md)
 - [The SQLite crash test timed out on a busy disk](bugs/testing/sqlite-crash-test-timed-out.md)
 - [Tests that raced a timer of the product](bugs/testing/tests-that-raced-a-timer.md)
+- [Tests under injected stalls](bugs/testing/tests-under-injected-stalls.md)
 - [The upgrade tests used the current program as the previous one (10.2)](bugs/testing/upgrade-tests-with-real-releases.md)

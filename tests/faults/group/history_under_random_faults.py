@@ -147,7 +147,9 @@ def inject_faults(group, generator, programs, images):
 
 
 def run_test(group):
-    group.use_default_timing()
+    # An unplanned failover from the last member of 0.4.0 would exclude that member.
+    if "--upgrade" not in sys.argv:
+        group.use_default_timing()
     names = "ab" if "--pair" in sys.argv else "abc"
     generator = random.Random(get_option("seed", 1))
     programs = dict.fromkeys(names, PREVIOUS_PROGRAM if "--upgrade" in sys.argv else PROGRAM)

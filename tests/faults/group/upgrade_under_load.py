@@ -48,7 +48,9 @@ while not os.path.exists(stop_path):
 
 
 def run_test(group):
-    group.use_default_timing()
+    # An unplanned failover from the last member of 0.4.0 would exclude that member.
+    if "--failovers" not in sys.argv:
+        group.use_default_timing()
     names = "ab" if "--pair" in sys.argv else "abc"
     mountpoint = create_mountpoint(group)
     stop_path = group.directory / "stop"
