@@ -24,7 +24,8 @@ Linux takes the lowest free slot, so an idle slot cannot stay below a busy one f
 
 Two tests had required the unlock to pass in exactly this state. They now require it only once the other slots are free.
 
-**Cost.** After a full table, an unlock can be postponed once more, by Linux's 100 ms.
+**Cost.** After a full table, an unlock can be postponed once more, by Linux's 100 ms. With Linux 6.12 in QEMU, four unlocks beside a direct write of 100 MiB each took 54 to 67 attempts,
+while the write kept the slots busy for 6 to 8 s. The next unlock took one.
 
 ## Two identical changes (a limit)
 

@@ -22,6 +22,9 @@ namespace {
 constexpr double kDirectoryTimeoutSeconds = 1e9;
 /// The kernel discards a size if another reply has overtaken it.
 constexpr int kMaxAttemptCount = 100;
+/// A refresh that takes longer may wait for a group that is down. A write-back then costs it an
+/// attempt, instead of delaying an unlock in another group.
+constexpr std::chrono::seconds kMaxRefreshWait{1};
 /// No OpenHandle has this address.
 constexpr uint64_t kOwnFileHandle = 0;
 
@@ -120,10 +123,12 @@ bool FuseKernelCache::write_back_pages(const Inode& inode) {
       const std::lock_guard lock(mutex_);
       attempt_by_thread_id_[gettid()].opened_inode = &inode;
     }
-    std::unique_lock refresh_lock(inode.refresh_mutex);
+    // ThreadSanitizer does not know the call that takes a deadline on the steady clock.
+    std::unique_lock refresh_lock(inode.refresh_mutex,
+                                  std::chrono::system_clock::now() + kMaxRefreshWait);
     // ThreadSanitizer's `open` and `close` assume that all threads share their descriptors.
     const auto descriptor = static_cast<int>(syscall(SYS_openat, AT_FDCWD, path.c_str(), O_RDONLY));
-    refresh_lock.unlock();
+    if (refresh_lock) refresh_lock.unlock();
     if (descriptor < 0) return false;
     const int result = sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
     syscall(SYS_close, descriptor);

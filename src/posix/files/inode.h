@@ -64,7 +64,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   KernelFileSize kernel_size;
   /// Held by the KernelCache during a refresh, and while it opens the file for a write-back. That
   /// open makes the kernel discard the attributes in flight.
-  mutable std::mutex refresh_mutex;
+  mutable std::timed_mutex refresh_mutex;
   KernelPermissions kernel_permissions;
   ReportedAcls acls;
   SplitAppend split_append;
