@@ -413,7 +413,8 @@ TEST_F(RunningServerTest, APartlyRestoredFileIsDeletedWithItsLastName) {
   ASSERT_TRUE(client_->remove_path("/ledger"));
   ASSERT_TRUE(file.close());
   client_.reset();
-  server_.restart();
+  ASSERT_EQ(server_.terminate(), 0);
+  server_.start();
   ASSERT_EQ(server_.terminate(), 0);
   EXPECT_FALSE(unwrap(LogStore::open(server_.get_data_directory()))->get_metadata(file_id));
   run_on_server(0, {"check"});

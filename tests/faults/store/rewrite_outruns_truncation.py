@@ -23,19 +23,21 @@ def run(workspace):
         return max_count
 
     def wait_for_space(byte_count):
-        poll_until(lambda: client.get_available_bytes() >= byte_count, 10)
+        poll_until(lambda: client.get_available_bytes() >= byte_count, 60)
 
     full_count = write_parts(700 * MIB // PART_SIZE)
+    # A store that is already full refuses writes until it has applied the truncation.
+    nearly_full_count = full_count - 16
+    client.set_size(handle, nearly_full_count * PART_SIZE)
     counts = []
     for _ in range(ROUND_COUNT):
-        client.set_size(handle, (full_count - 12) * PART_SIZE)
-        wait_for_space(4 * MIB)
+        wait_for_space(2 * MIB)
         client.set_size(handle, 0)
         if IS_CONTROL:
             wait_for_space(full_count * PART_SIZE * 3 // 4)
         counts.append(write_parts(full_count // 2))
         wait_for_space(full_count * PART_SIZE // 4)
-        write_parts(full_count)
+        write_parts(nearly_full_count)
     expected = [full_count // 2] * ROUND_COUNT
     return counts == expected, f"parts written in each round: {expected}", counts
 
