@@ -134,6 +134,23 @@ TEST_F(WaitBoundTest, APauseOfTheServerDoesNotFailTheWaiterOfASilentHolder) {
   EXPECT_LE(now - start_time, kMaxWait + 1s);
 }
 
+TEST_F(WaitBoundTest, APauseOfTheServerDoesNotCountTowardTheBoundOfALateCall) {
+  clerk_.call_server(ExtensionsArgs{});
+  const TimePoint start_time = now;
+  advance_time(500ms);  // The client is slow to send its first attempt.
+  Status status = Status::kDelay;
+  for (int attempt = 0; status == Status::kDelay && now < start_time + 3 * kLease; ++attempt) {
+    const auto age_ms = static_cast<uint32_t>((now - start_time) / 1ms);
+    const uint32_t xid =
+        clerk_.send_request(SetCallAgeArgs{age_ms}, PutFhArgs{first_.filehandle}, make_probe());
+    if (attempt == 0) now += 1s;  // Without a tick.
+    while (!clerk_.has_reply(xid)) advance_time(kStep);
+    status = clerk_.get_reply(xid).status;
+  }
+  EXPECT_EQ(status, Status::kOk);
+  EXPECT_LE(now - start_time, kMaxWait + 1s);
+}
+
 TEST_F(WaitBoundTest, ACallOfAnyAgeGetsTheAnswerOfAResponsiveHolder) {
   const uint32_t xid =
       clerk_.send_request(SetCallAgeArgs{UINT32_MAX}, PutFhArgs{first_.filehandle}, make_probe());
