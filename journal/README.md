@@ -589,6 +589,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [Overwrites on a nearly full disk got ENOSPC for a few milliseconds](bugs/storage/discarded-tail-counted-as-used.md)
 - [A failed write of the log mark's copy was ignored (12.8)](bugs/storage/failed-mark-write-was-ignored.md)
 - [Index merges stopped a nearly full store](bugs/storage/index-merges-filled-the-disk.md)
+- [A kill during a directory's creation blocked every later start](bugs/storage/kill-during-creation-blocked-the-start.md)
 - [Damage to the last frames passed for a torn write](bugs/storage/log-damage-passed-for-torn-write.md)
 - [New files stopped all checkpoints](bugs/storage/metadata-outgrew-the-disk.md)
 - [The migration lost blocks after a minute of read errors](bugs/storage/migration-gave-up-on-read-errors.md)

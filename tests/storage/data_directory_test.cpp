@@ -46,6 +46,17 @@ TEST_F(DataDirectoryTest, KeepsRandomMutationsAcrossRestarts) {
   }
 }
 
+TEST_F(DataDirectoryTest, HoldsNoStoreAfterAKillDuringItsCreation) {
+  fs::create_directory(path_);
+  for (const char* name : {"metadata", "log", "log.mark", "log.mark.copy"}) {
+    write_text_file(path_ / name, "");
+    const auto disk = open_data_directory(path_, {.may_create = false, .is_read_only = true});
+    ASSERT_FALSE(disk) << name;
+    EXPECT_EQ(disk.error().kind, IoErrorKind::kInvalid) << name;
+  }
+  EXPECT_TRUE(open_store());
+}
+
 TEST_F(DataDirectoryTest, ServesConcurrentWritersAcrossCheckpoints) {
   constexpr int kThreadCount = 4;
   constexpr int kFileCount = 50;

@@ -250,6 +250,14 @@ IoResult<> check_directory_is_empty(const fs::path& path) {
   return {};
 }
 
+/// True after a kill during the first open, which creates the files one by one.
+bool is_creation_incomplete(const fs::path& path) {
+  return std::ranges::all_of(std::array{kMetadataName, kLogName}, [&](const char* name) {
+    std::error_code error;
+    return fs::file_size(path / name, error) == 0 || error == std::errc::no_such_file_or_directory;
+  });
+}
+
 /// The result is invalid if a read-only directory lacks the file.
 IoResult<UniqueFd> open_mark_file(const fs::path& path, bool is_read_only) {
   std::error_code error;
@@ -286,6 +294,10 @@ IoResult<std::shared_ptr<Disk>> open_data_directory(const fs::path& path,
     RANGEFS_RETURN_IF_ERROR(check_directory_is_empty(path));
     RANGEFS_RETURN_IF_ERROR(open_path(path / kMetadataName, O_WRONLY | O_CREAT));
     RANGEFS_RETURN_IF_ERROR(sync_path(path));
+  }
+  if (options.is_read_only && !has_legacy_table && is_creation_incomplete(path)) {
+    return make_io_error(IoErrorKind::kInvalid, "{} is not a data directory: its {} is empty",
+                         path.native(), kMetadataName);
   }
   if (!options.is_read_only && fchmod(directory->get(), 0700) != 0) {
     return make_system_error(errno, "set mode 0700 on", path.native());
