@@ -140,5 +140,38 @@ TEST_F(UncommittedReadTest, OnlyOtherClientsWaitForTheAttributesOfAnUnstableWrit
   is_disk_stalled = false;
 }
 
+TEST_F(UncommittedReadTest, AnUnstableWriterWaitsForAnyOtherChangeOfTheAttributes) {
+  TestClient& library = add_client("library", 1000, /*is_library=*/true);
+  const OpenFile file = library.open_file("delegated");
+  ASSERT_TRUE(file.delegation);
+  const PutFhArgs put_file{file.filehandle};
+  const WriteArgs write{*file.delegation, 0, Stability::kUnstable, "n"};
+  const auto is_query_delayed = [&] {
+    return !library.has_reply(library.send_request(put_file, GetAttrArgs{{Attr::kMode}}));
+  };
+  is_disk_stalled = true;
+  library.call_server(put_file, write);
+  EXPECT_FALSE(is_query_delayed());
+  const Attributes attributes{.mask = {Attr::kMode}, .mode = 0600};
+  const std::string values = encode_attribute_values(attributes);
+  library.send_request(put_file, SetAttrArgs{.attributes = {attributes.mask, values}});
+  EXPECT_TRUE(is_query_delayed());
+  library.call_server(put_file, write);
+  EXPECT_TRUE(is_query_delayed());
+  is_disk_stalled = false;
+}
+
+TEST_F(UncommittedReadTest, AStaleFilehandleWaitsForTheRemoval) {
+  writer_.call_server(PutRootFhArgs{}, CreateArgs{.type = FileKind::kDirectory, .name = "inbox"});
+  const Reply found = writer_.call_server(PutRootFhArgs{}, LookupArgs{"inbox"}, GetFhArgs{});
+  const PutFhArgs put_directory{found.get_result<std::string_view>(Op::kGetFh)};
+  is_disk_stalled = true;
+  writer_.send_request(PutRootFhArgs{}, RemoveArgs{"inbox"});
+  const uint32_t xid = reader_.send_request(put_directory);
+  EXPECT_FALSE(reader_.has_reply(xid));
+  is_disk_stalled = false;
+  EXPECT_EQ(reader_.get_reply(xid).status, Status::kStale);
+}
+
 }  // namespace
 }  // namespace rangefs::nfs

@@ -30,4 +30,9 @@ It does not step back past a position that its compound waits for anyway, so a w
 **Cost.** An open or a `stat` waits for one sync if it meets a pending extension, truncation, change of attributes or another client's unstable write.
 A directory's `stat` waits for its last new or removed name, as a lookup in it already did.
 
+**Two remainders,** found by an independent model tester of this fix.
+
+- 49.1: The exemption of a client's own unstable writes covered every later change but one of data, such as another client's `chmod`. It now ends at the last such write, and starts again after any other change.
+- 49.2: `NFS4ERR_STALE` for a removed file waited for nothing, so a mount showed a removed working directory that a crash brought back. It now waits for the end of the log.
+
 **Tests.** `UncommittedReadTest`.

@@ -115,14 +115,18 @@ Status admit_read(Compound& compound, FileState& file, const FileMetadata& metad
 
 void record_write_stability(const Compound& compound, FileState& file, bool is_unstable) {
   const uint64_t serial = is_unstable ? compound.get_client().serial : 0;
-  if (std::exchange(file.unstable_client_serial, serial) == serial || !is_unstable) return;
-  file.unstable_start_position =
+  const bool is_same_writer = std::exchange(file.unstable_client_serial, serial) == serial;
+  if (!is_unstable) return;
+  const LogPosition change =
       compound.get_store().get_metadata(file.id).value_or(FileMetadata{}).change;
+  if (is_same_writer && change == file.unstable_end_position) return;
+  file.unstable_start_position = file.unstable_end_position = change;
 }
 
 LogPosition get_read_dependency(const Compound& compound, const FileState& file,
                                 LogPosition position) {
-  if (file.unstable_client_serial == compound.get_client().serial) {
+  if (file.unstable_client_serial == compound.get_client().serial &&
+      position <= file.unstable_end_position) {
     position = std::min(position, file.unstable_start_position);
   }
   const StoreReader& store = compound.get_store();

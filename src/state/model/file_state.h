@@ -181,10 +181,11 @@ struct FileState {
   LogPosition release_position = 0;
   LogPosition attribute_position = 0;        ///< Of the last SETATTR.
   std::weak_ptr<PendingEntry> unsent_entry;  ///< See state/delegation/witnessed_opens.h.
-  /// All changes of the data after `unstable_start_position` are unstable writes of this client.
-  /// 0 if the last change was stable.
+  /// All changes of the file after `unstable_start_position`, and up to `unstable_end_position`,
+  /// are unstable writes of this client. 0 if the last change of the data was stable.
   uint64_t unstable_client_serial = 0;
   LogPosition unstable_start_position = 0;
+  LogPosition unstable_end_position = 0;
   std::vector<Overwrite>
       overwrites;  ///< In log order. The next one removes those that are durable.
   /// Until `append_deadline`, appends wait for the next part of this client's. 0 if there is none.

@@ -35,6 +35,7 @@ Status apply_mutation(Mutation& mutation) {
   }
   const LogPosition position = *result;
   if (!effects.is_unstable) compound.require_durable(position);
+  if (effects.is_unstable && position != 0) effects.written_file->unstable_end_position = position;
   publish_audit_records(server, position, std::move(audit_records));
   mutation.update_state();
   return Status::kOk;

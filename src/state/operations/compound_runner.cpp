@@ -161,6 +161,9 @@ Status execute_next_operation(Compound& compound) {
     if (compound.session) status = restrict_lock_status(compound.get_client(), op, status);
     if (status != Status::kDenied) reply.truncate(result_offset + 8);
     reply.set_word(result_offset + 4, static_cast<uint32_t>(status));
+    // The file's removal may not be durable, and its position is no longer known.
+    if (status == Status::kStale)
+      compound.require_durable(compound.get_store().get_last_position());
     if (op == Op::kSetAttr) reply(nfs::Bitmap{});
     if (status == Status::kDelay || status == Status::kGrace) {
       compound.add_statistic(&ServerStatistics::retry_replies);
