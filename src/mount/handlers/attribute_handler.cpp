@@ -74,10 +74,10 @@ void AttributeHandler::hide_link_count(fuse_req_t request, const Inode& inode,
   if (!services_.link_removals.must_hide_link_count(inode, attributes, fuse_req_ctx(request)->pid))
     return;
   // A refresh needs the reply's size. For any other caller the kernel discards the reply, but gives
-  // it to the program.
+  // it to the program. It must not discard new permissions, because it checks them in its copy.
   if (credentials_.get_thread(request).process_id == getpid()) {
     ++status.st_nlink;
-  } else {
+  } else if (inode.kernel_permissions.is_exactly(attributes)) {
     KernelChannel::invalidate_attributes(inode.node_id);
   }
 }
