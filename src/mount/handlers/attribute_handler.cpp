@@ -138,7 +138,13 @@ void AttributeHandler::reply_file_attributes(InterruptMonitor::Ticket ticket, Th
     return inode->kernel_size.is_exactly(attributes.size) &&
            inode->kernel_permissions.is_exactly(attributes);
   };
-  if (inode->open_count == 0 || is_current() || thread.process_id == getpid()) return reply(false);
+  // `hide_link_count` needs the kernel to have the permissions already.
+  const bool needs_permissions =
+      !inode->kernel_permissions.is_exactly(attributes) &&
+      services_.link_removals.must_hide_link_count(*inode, attributes, thread.thread_id);
+  if ((inode->open_count == 0 && !needs_permissions) || is_current() ||
+      thread.process_id == getpid())
+    return reply(false);
   client_.call_after(kRefreshTimeout, [reply] { reply(false); });
   // A link checks its source's permissions under a directory's lock, and uses no size.
   scheduler_.submit_task(
@@ -150,7 +156,8 @@ void AttributeHandler::reply_file_attributes(InterruptMonitor::Ticket ticket, Th
       inode->node_id,
       [=, this, refresh_count = inode->kernel_size.get_refresh_count()] {
         return inode->kernel_size.has_refreshed_after(refresh_count) || is_current() ||
-               coherence_.refresh_file(*inode);
+               coherence_.refresh_file(*inode) ||
+               (needs_permissions && kernel_cache_.refresh_size(*inode, thread.thread_id, nullptr));
       },
       reply);
 }

@@ -2,7 +2,8 @@
 """A link must succeed although another name of its file is removed after the source's lookup.
 
 A `stat` gets the new link count before the kernel has the reply of that removal. With --rename a
-rename replaces the name. With --control there is no `stat`.
+rename replaces the name. With --chmod the file's mode changes before that. With --control there is
+no `stat`.
 """
 
 import os
@@ -33,6 +34,8 @@ def link_during_removal():
             opcode, name = RENAME_OPCODE, b"successor"
             removal = "os.rename('old/successor', 'old/second')"
         proxy.withhold_call(b"third", lambda: linker.send_code("os.link('ledger', 'new/third')"))
+        if "--chmod" in sys.argv:
+            os.chmod(mount / "ledger", 0o600)
         pattern = struct.pack(">II", opcode, len(name)) + name
         proxy.withhold_reply(pattern, lambda: remover.send_code(removal))
         link_count = 1 if IS_CONTROL else os.stat(mount / "ledger").st_nlink
