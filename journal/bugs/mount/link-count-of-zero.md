@@ -40,7 +40,7 @@ reply's attributes; the program still gets those of a GETATTR. If the kernel nee
 The other option was to hold those replies until the inode's lock is free. But a GETATTR's caller can hold that lock, and a `stat` would wait behind any write.
 
 **That fix first hid a `chmod` too (50.1).** An independent model tester found 26 of 240 combinations of a change and a call wrong within that second: the kernel checked permissions in its old copy.
-I had assumed that a LOOKUP always precedes the GETATTR. A GETATTR's reply is now discarded only if the kernel has its permissions, and a refresh gives it those first.
+I had assumed that a LOOKUP always precedes the GETATTR. A GETATTR's reply is now discarded only if the kernel has its permissions, and a refresh gives it those first. A link's own GETATTR cannot wait for one, so it gets the higher count.
 
 **Cost.** For that second, other threads' `stat` and `open` of the file send a GETATTR. While the kernel's count is too high, inotify misses the removal of the last name.
 

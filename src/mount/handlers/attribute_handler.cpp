@@ -79,6 +79,8 @@ void AttributeHandler::hide_link_count(fuse_req_t request, const Inode& inode,
     ++status.st_nlink;
   } else if (inode.kernel_permissions.is_exactly(attributes)) {
     KernelChannel::invalidate_attributes(inode.node_id);
+  } else if (is_linking(fuse_req_ctx(request)->pid)) {
+    ++status.st_nlink;  // It waits for no refresh, and does not see the count.
   }
 }
 

@@ -1,16 +1,16 @@
 #!/usr/bin/env python3
 """A link must succeed although another name of its file is removed after the source's lookup.
 
-A `stat` gets the new link count before the kernel has the reply of that removal. With --rename a
-rename replaces the name. With --chmod the file's mode changes before that. With --control there is
-no `stat`.
+The link waits for the file's lock, and a `stat` gets the new link count before the kernel has the
+reply of that removal. With --rename a rename replaces the name. With --chmod the file's mode has
+changed before. With --control there is no `stat`.
 """
 
 import os
 import struct
 import sys
 
-from harness import IS_CONTROL, Deployment, Worker, run_scenario, write_file
+from harness import IS_CONTROL, Deployment, Worker, read_file, run_scenario, wait_until, write_file
 from reply_proxy import ReplyProxy
 
 REMOVE_OPCODE, RENAME_OPCODE = 28, 29
@@ -38,11 +38,12 @@ def link_during_removal():
             os.chmod(mount / "ledger", 0o600)
         pattern = struct.pack(">II", opcode, len(name)) + name
         proxy.withhold_reply(pattern, lambda: remover.send_code(removal))
+        proxy.deliver_call()
+        status_path = f"/proc/{linker.process.pid}/status"
+        wait_until(lambda: b"disk sleep" in read_file(status_path), 60, "the link waits for a lock")
         link_count = 1 if IS_CONTROL else os.stat(mount / "ledger").st_nlink
         proxy.deliver_reply()
-        removal_outcome = remover.receive_outcome()
-        proxy.deliver_call()
-        actual = link_count, removal_outcome, linker.receive_outcome()
+        actual = link_count, remover.receive_outcome(), linker.receive_outcome()
         return (1, "success", "success", 2), (*actual, os.stat(mount / "ledger").st_nlink)
 
 
