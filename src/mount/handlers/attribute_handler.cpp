@@ -73,14 +73,14 @@ void AttributeHandler::hide_link_count(fuse_req_t request, const Inode& inode,
                                        const client::Attributes& attributes, struct stat& status) {
   if (!services_.link_removals.must_hide_link_count(inode, attributes, fuse_req_ctx(request)->pid))
     return;
-  // A refresh needs the reply's size. For any other caller the kernel discards the reply, but gives
-  // it to the program. It must not discard new permissions, because it checks them in its copy.
-  if (credentials_.get_thread(request).process_id == getpid()) {
-    ++status.st_nlink;
-  } else if (inode.kernel_permissions.is_exactly(attributes)) {
+  // The kernel gives a discarded reply to the program. But a refresh needs the reply's size, and
+  // the kernel checks permissions in its own copy. Neither a refresh nor a link uses the count.
+  const Thread thread = credentials_.get_thread(request);
+  const bool is_refresh = thread.process_id == getpid();
+  if (!is_refresh && inode.kernel_permissions.is_exactly(attributes)) {
     KernelChannel::invalidate_attributes(inode.node_id);
-  } else if (is_linking(fuse_req_ctx(request)->pid)) {
-    ++status.st_nlink;  // It waits for no refresh, and does not see the count.
+  } else if (is_refresh || is_linking(thread.thread_id)) {
+    ++status.st_nlink;
   }
 }
 
