@@ -4,8 +4,10 @@
 
 #include <jemalloc/jemalloc.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <algorithm>
+#include <array>
 #include <ctime>
 #include <vector>
 
@@ -55,6 +57,13 @@ void purge_free_memory() {
   RANGEFS_CHECK(mallctl("arena.0.purge", nullptr, nullptr, nullptr, 0) == 0);
 }
 
+bool is_address_space_limited() {
+  return std::ranges::any_of(std::array{RLIMIT_DATA, RLIMIT_AS}, [](auto resource) {
+    rlimit limit{};
+    return getrlimit(resource, &limit) == 0 && limit.rlim_cur != RLIM_INFINITY;
+  });
+}
+
 }  // namespace
 
 // The allocator keeps the mapping, and uses it before it maps more. Not with extent hooks: those of
@@ -82,6 +91,8 @@ void adjust_heap_reserve(bool is_busy) {
 }
 
 std::jthread start_heap_reserve_thread() {
+  // Near such a limit, each refill maps new blocks until no address space is left.
+  if (is_address_space_limited()) return {};
   const double busy_ticks = kBusyCpuFraction * static_cast<double>(count_usable_cpus()) *
                             std::chrono::duration<double>(kAdjustmentInterval).count() *
                             CLOCKS_PER_SEC;

@@ -21,7 +21,8 @@ void adjust_heap_reserve(bool is_busy);
 /// reserve, as while a store is loaded. Takes only address space.
 void map_huge_heap(size_t size);
 
-/// Starts a thread that calls `adjust_heap_reserve` periodically.
+/// Starts a thread that calls `adjust_heap_reserve` periodically, unless the process has a limit
+/// on its address space or data segment.
 [[nodiscard]] std::jthread start_heap_reserve_thread();
 
 }  // namespace rangefs

@@ -1,6 +1,7 @@
 #include "heap/heap_reserve.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -64,6 +65,17 @@ TEST_F(HeapReserveTest, LimitsTheReserveAndReturnsFreedMemory) {
   state.clear();
   adjust_heap_reserve(/*is_busy=*/false);
   EXPECT_LT(read_resident_mib(), initial_mib + 32);
+}
+
+TEST_F(HeapReserveTest, AProcessWithALimitedAddressSpaceHasNoReserve) {
+  for (const auto resource : {RLIMIT_DATA, RLIMIT_AS}) {
+    rlimit previous{};
+    ASSERT_EQ(getrlimit(resource, &previous), 0);
+    const rlimit limit{std::min(previous.rlim_cur, rlim_t{1} << 45), previous.rlim_max};
+    ASSERT_EQ(setrlimit(resource, &limit), 0);
+    EXPECT_FALSE(start_heap_reserve_thread().joinable());
+    ASSERT_EQ(setrlimit(resource, &previous), 0);
+  }
 }
 
 /// Whether the mapping that contains `address` has MADV_HUGEPAGE.
