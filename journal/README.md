@@ -627,4 +627,5 @@ were squashed into d76fb8c7, and are not in the history.
 - [The SQLite crash test timed out on a busy disk](bugs/testing/sqlite-crash-test-timed-out.md)
 - [Tests that raced a timer of the product](bugs/testing/tests-that-raced-a-timer.md)
 - [Tests under injected stalls](bugs/testing/tests-under-injected-stalls.md)
+- [Tests under load and under random delays](bugs/testing/tests-under-random-delays.md)
 - [The upgrade tests used the current program as the previous one (10.2)](bugs/testing/upgrade-tests-with-real-releases.md)

@@ -2,11 +2,16 @@
 """Each contended lock on a mount sends a request to every other group with an open shared file."""
 
 import json
+import time
 
 from cluster_harness import IS_CONTROL, run_scenario
 
 LOCK_COUNT = 500
 MAX_REQUESTS_PER_LOCK = 0.05
+# The mount renews its change leases at this rate, however many locks it takes. The limit above
+# includes the renewals of the first INCLUDED_SECONDS.
+RENEWALS_PER_SECOND = 0.8
+INCLUDED_SECONDS = 15
 OTHER_GROUP_NAMES = ["east", "west"]
 
 
@@ -33,6 +38,7 @@ def check_request_count(cluster):
         viewer.run_source(f"os.open('{mount_point}{path}', os.O_RDWR)")
 
     primaries = [cluster.groups[name].wait_for_primary() for name in OTHER_GROUP_NAMES]
+    start_time = time.monotonic()
     initial_count = get_request_count(primaries)
     for _ in range(LOCK_COUNT):
         files[0].lock(
@@ -41,7 +47,9 @@ def check_request_count(cluster):
         job.run_source(
             "fcntl.lockf(ledger, fcntl.LOCK_EX, 4096); fcntl.lockf(ledger, fcntl.LOCK_UN, 4096)"
         )
-    requests_per_lock = (get_request_count(primaries) - initial_count) / LOCK_COUNT
+    request_count = get_request_count(primaries) - initial_count
+    further_seconds = max(time.monotonic() - start_time - INCLUDED_SECONDS, 0)
+    requests_per_lock = (request_count - RENEWALS_PER_SECOND * further_seconds) / LOCK_COUNT
     if primaries != [cluster.groups[name].find_primary() for name in OTHER_GROUP_NAMES]:
         raise RuntimeError("a primary changed during the measurement")
     return (

@@ -45,7 +45,7 @@ class ReplyProxy:
             client, _ = self.listener.accept()
             try:
                 server = socket.create_connection(("127.0.0.1", self.server_port))
-            except ConnectionRefusedError:
+            except OSError:
                 client.close()
                 continue
             for arguments in ((client, server, self.send_call), (server, client, self.send_reply)):
