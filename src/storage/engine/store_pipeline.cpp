@@ -14,6 +14,8 @@ constexpr Worker::Schedule kApplySchedule{2ms, 500ms};
 constexpr uint64_t kMinApplyBatchBytes = 64 << 10;
 constexpr size_t kCatchUpBatchBytes = 1 << 20;
 constexpr auto kMaxCatchUpDuration = 3s;
+/// Holds the storm of a close. See journal/measurements/where-the-time-goes-in-a-group.md.
+constexpr uint64_t kBurstBytesPerFile = 5 << 10;
 constexpr Worker::Schedule kAdmissionSchedule{500us, 1h};
 constexpr Worker::Schedule kMarkSchedule{25ms, 10s};
 /// Also the interval at which free space is queried.
@@ -301,8 +303,8 @@ bool StorePipeline::prepare_burst() {
   const LogProgress progress = log_.get_progress();
   // A store that is hardly written keeps little memory.
   return progress.end_offset - progress.replay_end_offset >= options_.write_buffer_bytes / 4 &&
-         log_.extend_write_buffer(
-             std::min(state_.files.get_file_count() * kBlockSize, options_.max_burst_bytes));
+         log_.extend_write_buffer(std::min(state_.files.get_file_count() * kBurstBytesPerFile,
+                                           options_.max_burst_bytes));
 }
 
 bool StorePipeline::are_writes_about_to_wait() {
