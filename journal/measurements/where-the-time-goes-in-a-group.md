@@ -47,7 +47,7 @@ members began to apply writes at once, each with 0.4 to 0.5 cores in its apply t
 
 | Variant, and machine | Handoff p99 | The default beside it | Verdict |
 |---|---|---|---|
-| `--threads=6`, A | 7.6, 6.5, 8.1, 9.6, 8.1, 7.4 | 10, 12, 16, 17, 7.7, 6.7 | The loops take 5.7 cores and wait for 0.1, but the p50 rises from 1.5 to 2.3 to 2.1 to 2.8. It suits three members on one machine, and would waste the cores of a member that has its own. |
+| `--threads=6`, A | 7.6, 6.5, 8.1, 9.6, 8.1, 7.4 | 10, 12, 16, 17, 7.7, 6.7 | The loops take 5.7 cores and wait for 0.1, but the p50 is 2.1 to 2.8 instead of 1.5 to 2.3. It suits three members on one machine, and would waste the cores of a member that has its own. |
 | The mount on the reserved loop, C | 49, 57, 15 | 43, 44, 13 | The mount's p50 falls from 7.1, 4.5, 3.9 to 5.6, 3.9, 2.8. The full buffer decided the p99. |
 | That, with 8 loops, C | 25, 43, 13 | | The loops wait for 1.0 cores instead of 1.8. |
 | That, with 500 us between batches, C | 55, 52, 7.9 | | The senders take 0.55 cores instead of 0.67. Not kept. |
