@@ -42,6 +42,8 @@ The other option was to hold those replies until the inode's lock is free. But a
 **That fix first hid a `chmod` too (50.1).** An independent model tester found 26 of 240 combinations of a change and a call wrong within that second: the kernel checked permissions in its old copy.
 I had assumed that a LOOKUP always precedes the GETATTR. A GETATTR's reply is now discarded only if the kernel has its permissions, and a refresh gives it those first. A link's own GETATTR cannot wait for one, so it gets the higher count.
 
+Beside a `chmod` on another mount every 5 ms, 0 of 5,180 links then failed, against 15 of 10,655 without that last step. A `chmod` between the refresh and the reply can still let the count through.
+
 **Cost.** For that second, other threads' `stat` and `open` of the file send a GETATTR. While the kernel's count is too high, inotify misses the removal of the last name.
 
 **Test.** `mount/link-during-unlink-of-other-name`.

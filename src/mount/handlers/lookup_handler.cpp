@@ -487,11 +487,10 @@ void LookupHandler::reply_entry(fuse_req_t request, fuse_ino_t parent, std::stri
       return reply_after_link_count_refresh(request, call, entry);
     }
     // The kernel does not report the open of a FIFO or a device, which would end the timeout.
-    if (hides_link_count) {
-      inodes_.revoke_attribute_timeout(inode);
-    } else if (node.attributes.type == client::FileType::kRegular ||
-               node.attributes.type == client::FileType::kSymlink) {
-      entry.attr_timeout = inodes_.grant_attribute_timeout(inode, thread_id);
+    if (node.attributes.type == client::FileType::kRegular ||
+        node.attributes.type == client::FileType::kSymlink) {
+      entry.attr_timeout =
+          inodes_.grant_attribute_timeout(inode, node.attributes, hides_link_count ? 0 : thread_id);
     } else if (inode.directory_id) {
       add_directory_timeout(inode, thread_id, entry);
     }

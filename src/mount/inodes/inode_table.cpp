@@ -212,7 +212,9 @@ std::shared_ptr<Inode> InodeTable::detach_inode(const client::Handle& directory)
   return entry.mapped();
 }
 
-double InodeTable::grant_attribute_timeout(Inode& inode, pid_t thread_id) {
+double InodeTable::grant_attribute_timeout(Inode& inode, const client::Attributes& attributes,
+                                           pid_t thread_id) {
+  const FileSecurity permissions{attributes.mode, attributes.uid, attributes.gid};
   std::unique_lock lock(mutex_);
   // The kernel can take another thread's earlier reply last, and would then discard this one.
   const TimePoint now = BootClock::now();
@@ -222,8 +224,12 @@ double InodeTable::grant_attribute_timeout(Inode& inode, pid_t thread_id) {
       !inode.acls.is_kernel_copy_outdated()) {
     inode.lookup_time = now;
     inode.lookup_thread_id = thread_id;
+    inode.lookup_permissions = permissions;
     return kLookupTimeoutSeconds;
   }
+  // An invalidation would make the kernel discard this reply, and it checks a file's owner without
+  // a GETATTR. The reply itself ends the timeout.
+  if (inode.lookup_permissions != permissions) inode.lookup_thread_id = 0;
   lock.unlock();
   revoke_attribute_timeout(inode);
   return 0;

@@ -68,8 +68,9 @@ class InodeTable {
 
   /// A file that is neither open nor a directory is reachable only by a LOOKUP, so the kernel may
   /// keep that reply's attributes for the rest of the system call. Returns the timeout for such a
-  /// reply.
-  [[nodiscard]] double grant_attribute_timeout(Inode& inode, pid_t thread_id);
+  /// reply, which is 0 if `thread_id` is.
+  [[nodiscard]] double grant_attribute_timeout(Inode& inode, const client::Attributes& attributes,
+                                               pid_t thread_id);
   /// Call before the reply to an open.
   void revoke_attribute_timeout(Inode& inode);
 

@@ -102,6 +102,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::string link_target;     ///< Of a symbolic link, once known. It never changes.
   pid_t lookup_thread_id = 0;  ///< Whose LOOKUP last let the kernel cache the attributes, or 0.
   TimePoint lookup_time;
+  FileSecurity lookup_permissions;  ///< Of that LOOKUP, without the ACL.
 };
 
 /// The inodes of which the kernel may have cached pages. Thread-safe.
