@@ -456,6 +456,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [A revoked store failed a new descriptor's close](bugs/mount/mount-write-back-error-after-revocation.md)
 - [A write-back replaced another client's record with zeros](bugs/mount/mount-write-back-of-kernel-zeros.md)
 - [Mounts that wrote back one file waited for each other](bugs/mount/mount-write-backs-waited-for-each-other.md)
+- [A file's new owner got `EPERM` after another process's `stat` (45.4)](bugs/mount/new-owner-refused-after-stat.md)
 - [The reuse of an OFD lock's owner ID did not reproduce](bugs/mount/ofd-owner-reuse.md)
 - [Opens stall beside repeated fallocate and truncation (3.29): not fixed](bugs/mount/open-stalls-beside-fallocate.md)
 - [An open with a zero timeout waited without a bound](bugs/mount/open-without-a-wait.md)
