@@ -22,7 +22,6 @@ from group_harness import (
 
 
 def run_test(group):
-    group.use_default_timing()
     is_replaced, is_absent = "--replace" in sys.argv, "--absent" in sys.argv
     group.enable_disk_faults()
     group.start_group("abc")
