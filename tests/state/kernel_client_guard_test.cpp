@@ -209,7 +209,68 @@ TEST_F(PendingChangeTest, OverdueRetryFailsAfterARestart) {
   recover_without_lock();
   EXPECT_EQ(lock_guard(), Status::kOk);
   EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kIo);
+  EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kIo);
+}
+
+TEST_F(PendingChangeTest, OverdueRetryFailsAfterIdenticalRequestsUntilTheHostUnmounts) {
+  for (const uint32_t xid : {send_write(*kernel_, ledger_), send_rename(*kernel_)}) {
+    ASSERT_EQ(wait_for_status(*kernel_, xid), Status::kGrace);
+  }
+  end_grace();
+  while (wait_for_status(*kernel_, send_unlock()) == Status::kDelay) continue;
+  // Any one of these can be the retry.
+  for (int request_count = 0; request_count < 3; ++request_count) {
+    EXPECT_EQ(write_ledger(), Status::kIo);
+    EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kIo);
+    EXPECT_EQ(write_ledger("other"), Status::kOk);
+    advance_time(2 * kLease, {kernel_});
+  }
+  lock_stateid_ = kernel_->get_reply(kernel_->send_lock(guard_, 0)).get_result<Stateid>(Op::kLock);
+  EXPECT_EQ(kernel_->get_reply(send_unlock()).status, Status::kOk);
+
+  for (const OpenFile& file : {guard_, ledger_}) {
+    kernel_->call_server(PutFhArgs{file.filehandle}, CloseArgs{.stateid = file.stateid});
+  }
+  kernel_->send_without_sequence(DestroySessionArgs{kernel_->session_id});
+  const uint32_t xid = kernel_->send_without_sequence(DestroyClientidArgs{kernel_->client_id});
+  ASSERT_EQ(kernel_->get_reply(xid).status, Status::kOk);
+  kernel_->establish_session();
+  kernel_->complete_reclaims();
+  ledger_ = kernel_->open_file("ledger");
+  EXPECT_EQ(write_ledger(), Status::kOk);
   EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kOk);
+  EXPECT_TRUE(store->list_rows<PendingChangeRow>().empty());
+}
+
+/// The lock has passed on without the retry of a rename, and the host has had no lock since.
+class OverdueRetryTest : public PendingChangeTest {
+ protected:
+  OverdueRetryTest() {
+    EXPECT_EQ(wait_for_status(*kernel_, send_rename(*kernel_)), Status::kGrace);
+    end_grace();
+    while (wait_for_status(*kernel_, send_unlock()) == Status::kDelay) continue;
+    advance_time(4 * kLease, {kernel_});
+  }
+
+  Status rename_with_new_client_id() {
+    kernel_->establish_session();
+    kernel_->complete_reclaims();
+    return wait_for_status(*kernel_, send_rename(*kernel_));
+  }
+};
+
+TEST_F(OverdueRetryTest, FailsAfterTheClientIdHasExpired) {
+  for (const OpenFile& file : {guard_, ledger_}) {
+    kernel_->call_server(PutFhArgs{file.filehandle}, CloseArgs{.stateid = file.stateid});
+  }
+  advance_time(20 * kLease);
+  EXPECT_EQ(rename_with_new_client_id(), Status::kIo);
+}
+
+TEST_F(OverdueRetryTest, FailsAfterAMissedGracePeriod) {
+  restart_server();
+  advance_time(3 * kLease);
+  EXPECT_EQ(rename_with_new_client_id(), Status::kIo);
 }
 
 TEST_F(PendingChangeTest, OverdueRetryFailsAgainIfARestartLosesItsReply) {
@@ -222,7 +283,7 @@ TEST_F(PendingChangeTest, OverdueRetryFailsAgainIfARestartLosesItsReply) {
   recover_without_lock();
   EXPECT_EQ(lock_guard(), Status::kOk);
   EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kIo);
-  EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kOk);
+  EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kIo);
 }
 
 TEST_F(PendingChangeTest, InAClusterASupersededRetryFailsAgainIfARestartLosesItsReply) {
@@ -239,16 +300,17 @@ TEST_F(PendingChangeTest, InAClusterASupersededRetryFailsAgainIfARestartLosesIts
 }
 
 TEST_F(PendingChangeTest, RefusalIsStoredUntilItsSlotIsReusedOrFree) {
-  for (const uint32_t xid : {send_write(*kernel_, ledger_), send_rename(*kernel_)}) {
+  server->set_has_peer_groups(true);
+  for (const uint32_t xid : {send_write(*kernel_, ledger_), send_write(*kernel_, ledger_, "two")}) {
     ASSERT_EQ(wait_for_status(*kernel_, xid), Status::kGrace);
   }
   end_grace();
-  while (wait_for_status(*kernel_, send_unlock()) == Status::kDelay) continue;
+  ASSERT_EQ(write_ledger("next holder"), Status::kOk);
   constexpr uint32_t kUnusedSlotId = 9;
-  const uint32_t rename = kernel_->send_without_sequence(
-      SequenceArgs{kernel_->session_id, 1, kUnusedSlotId, kUnusedSlotId}, PutRootFhArgs{},
-      SaveFhArgs{}, RenameArgs{"ledger", "renamed"});
-  ASSERT_EQ(kernel_->get_reply(rename).status, Status::kIo);
+  const uint32_t write = kernel_->send_without_sequence(
+      SequenceArgs{kernel_->session_id, 1, kUnusedSlotId, kUnusedSlotId},
+      PutFhArgs{ledger_.filehandle}, WriteArgs{ledger_.stateid, 0, Stability::kFileSync, "two"});
+  ASSERT_EQ(kernel_->get_reply(write).status, Status::kIo);
   ASSERT_EQ(write_ledger(), Status::kIo);
   EXPECT_EQ(store->list_rows<PendingChangeRow>().size(), 2);
   kernel_->highest_slot_id = kUnusedSlotId;
@@ -323,7 +385,7 @@ TEST_F(PendingChangeTest, OverdueRetryFailsOnceTheLockHasPassedOn) {
   advance_time(10 * kLease, {kernel_});
   EXPECT_EQ(write_ledger("other"), Status::kOk);
   EXPECT_EQ(write_ledger(), Status::kIo);
-  EXPECT_EQ(write_ledger(), Status::kOk);
+  EXPECT_EQ(write_ledger(), Status::kIo);
 }
 
 TEST_F(PendingChangeTest, InAClusterARetryFailsIfItsBytesHaveChangedSince) {

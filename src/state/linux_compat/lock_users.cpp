@@ -1,6 +1,7 @@
 #include "state/linux_compat/lock_users.h"
 
 #include "state/linux_compat/fences.h"
+#include "state/linux_compat/pending_changes.h"
 #include "state/session/client_record.h"
 
 namespace rangefs {
@@ -82,11 +83,17 @@ std::vector<LockUserIterator> list_boots(KernelClientRecords& records, const std
 void expire_lock_user(EventContext& context, const std::shared_ptr<Client>& client) {
   ServerState& server = context.server;
   auto& users = server.kernel_clients.lock_users;
+  const std::scoped_lock client_lock{client->mutex};
   const std::scoped_lock lock{server.kernel_clients.mutex};
   // First, because a revocation releases them.
   const bool has_locks = client->may_hold_locks();
   if (client->is_revoked || client->is_fenced) return;
   start_lock_user_expiry(server, client);
+  if (has_overdue_retry(*client)) {
+    // The row fences a client that misses a grace period, which erases its stored changes.
+    add_lock_user(server, *client);
+    return;
+  }
   const auto entry = users.find(get_identity(*client));
   if (entry == users.end() || entry->second.row.is_fenced) return;
   if (has_locks || client->kernel.has_resend_grace) {
@@ -201,7 +208,7 @@ bool prepare_revocation(ServerState& server, const Client& client) {
   const bool loses_lock =
       client.may_hold_locks() || (client.recovery && !client.is_reclaim_complete &&
                                   is_lock_user(server, client.name.owner, client.verifier));
-  return !loses_lock || fence_lock_user(server, client);
+  return !(loses_lock || has_overdue_retry(client)) || fence_lock_user(server, client);
 }
 
 bool prepare_absent_revocation(ServerState& server, const std::string& owner,

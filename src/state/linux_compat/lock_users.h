@@ -31,7 +31,7 @@ bool may_be_lock_user(ServerState& server, const Client& client);
 [[nodiscard]] bool may_rely_on_locks(ServerState& server, const Client& client);
 
 /// Call once the client has completed its reclaims. Erases its row whenever it has had no lock for
-/// a lease period, unless it is fenced.
+/// a lease period, unless it is fenced or has an overdue retry.
 void start_lock_user_expiry(ServerState& server, const std::shared_ptr<Client>& client);
 
 /// For a newly confirmed client. Erases the rows and fences of its earlier boots.
@@ -43,8 +43,8 @@ void record_unmount(Compound& compound, const Client& client);
 /// Fences the client. Returns whether every replica group has confirmed that.
 [[nodiscard]] bool fence_lock_user(ServerState& server, const Client& client);
 
-/// Call before an expired client is revoked, under its mutex. Fences it if it loses a lock, and
-/// returns false until every replica group has confirmed that.
+/// Call before an expired client is revoked, under its mutex. Fences it if it loses a lock or has
+/// an overdue retry, and returns false until every replica group has confirmed that.
 [[nodiscard]] bool prepare_revocation(ServerState& server, const Client& client);
 
 /// The same for a client that has missed its grace period.

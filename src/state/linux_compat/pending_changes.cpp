@@ -12,6 +12,8 @@ constexpr uint64_t kOverflowKey = 0;
 constexpr size_t kMaxPostponedUnlockCount = 4096;
 /// Linux waits up to 15 s before it retries a RENAME.
 constexpr Duration kMaxRetryDelay = std::chrono::seconds{20};
+/// A `refused_retry_count` of at least this value is never decremented.
+constexpr uint32_t kUnlimitedRefusalCount = uint32_t{1} << 30;
 
 bool is_pending(const PendingChange& change, LeaseTime now) {
   return change.executing_count > 0 || change.awaited_retry_count > 0 ||
@@ -26,7 +28,12 @@ void erase_if_finished(const ServerState& server, KernelClientState& state, uint
     return;
   }
   state.pending_changes.erase(entry);
-  if (state.pending_changes.empty()) state.unlock_start_times.clear();
+  if (std::ranges::all_of(state.pending_changes, [&](const auto& other) {
+        return other.second.refused_retry_count >= kUnlimitedRefusalCount &&
+               !is_pending(other.second, server.get_lease_time());
+      })) {
+    state.unlock_start_times.clear();
+  }
 }
 
 /// Returns the entry for `key`, or the shared one if the table is full.
@@ -48,6 +55,11 @@ auto& add_change(KernelClientState& state, uint64_t key, LeaseTime now) {
 NfsResult<uint64_t> begin_attempt(ServerState& server, Client& client, uint64_t key,
                                   uint32_t slot_id, std::optional<WrittenBytes> written_bytes) {
   auto& [entry_key, change] = add_change(client.kernel, key, server.get_lease_time());
+  if (change.refused_retry_count >= kUnlimitedRefusalCount) {
+    if (change.awaited_retry_count > 0) --change.awaited_retry_count;
+    store_change(server, client, entry_key, change);
+    return Failure{Status::kIo};
+  }
   if (change.refused_retry_count > 0) {
     --change.refused_retry_count;
     record_refusal(client, entry_key, slot_id);
@@ -150,12 +162,19 @@ bool settle_changes(ServerState& server, Client& client, LeaseTime start_time) {
     if (change.start_time > start_time) continue;
     if (change.awaited_retry_count > 0 &&
         now >= std::max(change.retry_reply_time, start_time) + timeout) {
-      change.refused_retry_count += std::exchange(change.awaited_retry_count, 0);
+      change.awaited_retry_count = 0;
+      change.refused_retry_count = kUnlimitedRefusalCount;
       store_change(server, client, key, change);
     }
     is_settled &= !is_pending(change, now);
   }
   return is_settled;
+}
+
+bool has_overdue_retry(const Client& client) {
+  return std::ranges::any_of(client.kernel.pending_changes, [](const auto& entry) {
+    return entry.second.refused_retry_count >= kUnlimitedRefusalCount;
+  });
 }
 
 bool admit_unlock(ServerState& server, Client& client, uint64_t key) {

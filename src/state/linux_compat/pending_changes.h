@@ -5,7 +5,8 @@
 //
 // A change is *pending* while it executes, and from a reply that makes Linux retry it until that
 // retry. None of the client's locks passes on while an earlier change is pending. A retry that is
-// overdue stops being pending, and fails if it arrives after all.
+// overdue stops being pending. Any identical request can be that retry, so all of them fail for as
+// long as the client ID exists. If that ID expires, the client is fenced; see lock_users.h.
 //
 // A replica group of release 0.4.0 asks for no drain before its locks pass on. In a cluster, a
 // pending write is therefore also *superseded* by any later change of its bytes, and then fails.
@@ -23,7 +24,7 @@ namespace rangefs {
 inline constexpr Duration kRetryMargin = std::chrono::milliseconds{300};
 
 /// Starts an attempt of the change with `key` on `slot_id`, and returns the key for `end_attempt`.
-/// Fails if the attempt is an overdue retry.
+/// Fails if the attempt can be an overdue retry.
 NfsResult<uint64_t> begin_attempt(ServerState& server, Client& client, uint64_t key,
                                   uint32_t slot_id, std::optional<WrittenBytes> written_bytes);
 
@@ -53,6 +54,9 @@ void supersede_pending_writes(ServerState& server, Client& client, WrittenBytes 
 /// Returns whether no change that began by `start_time` is pending. The caller has waited since
 /// then, and relies on a true result: it makes those changes' overdue retries fail.
 [[nodiscard]] bool settle_changes(ServerState& server, Client& client, LeaseTime start_time);
+
+/// Whether any retry of the client has become overdue.
+[[nodiscard]] bool has_overdue_retry(const Client& client);
 
 /// Returns whether the LOCKU with `key` may proceed. It waits only for the changes that began
 /// before the first call for it.
