@@ -1,13 +1,13 @@
 # Three more ways for a killed program's change to land late (46.6, 46.7)
 
-All three were found by reading. The first two reproduced with an injected clock and a raw client; none was seen with Linux.
+All three were found by reading. They reproduced with an injected clock and a raw client; none was seen with Linux.
 
 ## A crash lost the refusal (46.6, fixed)
 
 The row of an overdue or superseded change was erased before the reply that refused it. After a crash in between, Linux resent the change, and it landed.
 
 The refusal now stays in the row until the host shows that it has the reply: by a new request on that slot, or by a second one on slot 0 that reports the slot as free.
-The first one on slot 0 may be older than the refused request.
+The first one on slot 0 may be older than the refused request. Only a superseded change still needs this; see the last section.
 
 **Cost.** If the server restarts after the reply and before that evidence, one identical change of a live program fails with `EIO`. On an idle host, the window is up to two renewals.
 
@@ -27,13 +27,28 @@ Two tests had required the unlock to pass in exactly this state. They now requir
 **Cost.** After a full table, an unlock can be postponed once more, by Linux's 100 ms. With Linux 6.12 in QEMU, four unlocks beside a direct write of 100 MiB each took 54 to 67 attempts,
 while the write kept the slots busy for 6 to 8 s. The next unlock took one.
 
-## Two identical changes (a limit)
+## Two identical changes (fixed)
 
-A retry is overdue, so the next identical request fails. If that one comes from a live program, the retry follows and lands.
+One refusal was counted for each overdue retry. If a live program's identical request used it up, the retry followed and landed.
 
-Take two runs. In the first, the overdue retry arrives, and then a live program's identical write. In the second, they arrive in the other order. A WRITE has the
-host's stateid, a RENAME has none, and a retry has a new xid and slot, so the server receives the same bytes in both. It must accept a live program's change at some time, or
-that record or name could never be written again. A drain does not bound that time: a retry that sleeps, or whose worker has not run, has no slot and is in no queue.
-So whichever request the server first accepts can be the retry. It makes the very change that the live program had asked for.
+A WRITE has the host's stateid, a RENAME has none, and a retry has a new xid and slot, so the server cannot tell the two requests apart. This was first filed as a limit,
+on the argument that the server must accept a live program's change at some time. That was wrong: no retry outlives the host's last unmount.
 
-**Tests.** `PendingChangeTest.*IfARestartLosesItsReply`, `RefusalIsStoredUntilItsSlotIsReusedOrFree` and `ArrivalOrderTest`.
+Now every identical request fails until DESTROY_CLIENTID or a reboot. The refusal is stored with the client's record, which ends earlier if the client ID expires or the host
+misses a grace period. In those two cases the host is fenced. The row's format is unchanged: a count of 2^30 or more is never decremented.
+
+| Other option | Why not |
+|---|---|
+| Fence the host as soon as a retry is overdue | Exact too, but all its changes would fail, not only one. |
+| Refuse for a fixed time, or until a drain | A retry that sleeps has no slot and is in no queue, so neither bounds it. |
+
+**Cost.** After an overdue retry, that host cannot make that exact change until it remounts. Plain use has no overdue retry: Linux retries within 15 s, and the timeout is 20 s.
+With a lease under 15 s the timeout is the lease, so a rename that a fault has delayed that long can become overdue although its program lives.
+
+Three tests had required the second identical request to succeed. They now require it to fail.
+
+**A related lead, from reading.** Before a retry is overdue, an identical request is taken for it, and the unlock waits only 300 ms more. That covers a WRITE's
+pause of 100 ms, but not a RENAME's of up to 15 s. It takes a live program that makes the same rename without the lock. Not tried: a margin of 15 s for renames.
+
+**Tests.** `PendingChangeTest.*IfARestartLosesItsReply`, `RefusalIsStoredUntilItsSlotIsReusedOrFree`, `ArrivalOrderTest`,
+`OverdueRetryFailsAfterIdenticalRequestsUntilTheHostUnmounts` and `OverdueRetryTest`.
