@@ -45,7 +45,7 @@ misses a grace period. In those two cases the host is fenced. The row's format i
 **Cost.** After an overdue retry, that host cannot make that exact change until it remounts. Plain use has no overdue retry: Linux retries within 15 s, and the timeout is 20 s.
 With a lease under 15 s the timeout is the lease, so a rename that a fault has delayed that long can become overdue although its program lives.
 
-Three tests had required the second identical request to succeed. They now require it to fail.
+Three unit tests and `wire/killed_kernel_write_is_retried` had required the second identical request to succeed. They now require it to fail.
 
 **A related lead, from reading.** Before a retry is overdue, an identical request is taken for it, and the unlock waits only 300 ms more. That covers a WRITE's
 pause of 100 ms, but not a RENAME's of up to 15 s. It takes a live program that makes the same rename without the lock. Not tried: a margin of 15 s for renames.

@@ -56,10 +56,13 @@ def check_retried_write() -> tuple[bool, str, str]:
                 status = ledger.call(write).status
                 if status != wire.Status.OK:
                     return False, "the third holder's WRITE succeeds", wire.format_status(status)
-            if not IS_CONTROL:
+            # Either request can be the retry, and the other one a live program's.
+            for _ in range(0 if IS_CONTROL else 2):
                 ledger.call(build_old_write(SUPERSEDED_OFFSET))
             data = holder_ledger.read_data(SUPERSEDED_OFFSET, 8)
-            expect_status(ledger.call(build_old_write(SUPERSEDED_OFFSET)), "a new, identical WRITE")
+            expect_status(ledger.call(build_old_write(UNCHANGED_OFFSET)), "a repeated WRITE")
+            write = wire.build_write(ledger.stateid.replace_seqid(0), SUPERSEDED_OFFSET, b"other")
+            expect_status(ledger.call(write), "a WRITE of other data")
         return data == b"new data", "b'new data'", str(data)
 
 
