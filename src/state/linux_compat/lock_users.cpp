@@ -1,7 +1,7 @@
 #include "state/linux_compat/lock_users.h"
 
 #include "state/linux_compat/fences.h"
-#include "state/linux_compat/pending_changes.h"
+#include "state/linux_compat/overdue_retries.h"
 #include "state/session/client_record.h"
 
 namespace rangefs {

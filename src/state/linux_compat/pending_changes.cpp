@@ -1,5 +1,6 @@
 #include "state/linux_compat/pending_changes.h"
 
+#include "state/linux_compat/overdue_retries.h"
 #include "state/linux_compat/stored_changes.h"
 
 namespace rangefs {
@@ -12,8 +13,6 @@ constexpr uint64_t kOverflowKey = 0;
 constexpr size_t kMaxPostponedUnlockCount = 4096;
 /// Linux waits up to 15 s before it retries a RENAME.
 constexpr Duration kMaxRetryDelay = std::chrono::seconds{20};
-/// A `refused_retry_count` of at least this value is never decremented.
-constexpr uint32_t kUnlimitedRefusalCount = uint32_t{1} << 30;
 
 bool is_pending(const PendingChange& change, LeaseTime now) {
   return change.executing_count > 0 || change.awaited_retry_count > 0 ||
@@ -169,12 +168,6 @@ bool settle_changes(ServerState& server, Client& client, LeaseTime start_time) {
     is_settled &= !is_pending(change, now);
   }
   return is_settled;
-}
-
-bool has_overdue_retry(const Client& client) {
-  return std::ranges::any_of(client.kernel.pending_changes, [](const auto& entry) {
-    return entry.second.refused_retry_count >= kUnlimitedRefusalCount;
-  });
 }
 
 bool admit_unlock(ServerState& server, Client& client, uint64_t key) {

@@ -55,9 +55,6 @@ void supersede_pending_writes(ServerState& server, Client& client, WrittenBytes 
 /// then, and relies on a true result: it makes those changes' overdue retries fail.
 [[nodiscard]] bool settle_changes(ServerState& server, Client& client, LeaseTime start_time);
 
-/// Whether any retry of the client has become overdue.
-[[nodiscard]] bool has_overdue_retry(const Client& client);
-
 /// Returns whether the LOCKU with `key` may proceed. It waits only for the changes that began
 /// before the first call for it.
 [[nodiscard]] bool admit_unlock(ServerState& server, Client& client, uint64_t key);
