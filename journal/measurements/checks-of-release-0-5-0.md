@@ -1,7 +1,12 @@
 # The checks of release 0.5.0 (10.4)
 
-All ran at d76fb8c7 on Linux 7.3, on three cores of a machine with a load average of 60 to 170. Each had its own namespaces, and its
-stores on a tmpfs.
+All ran at d76fb8c7 on Linux 7.3, on three cores of a machine with a load average of 60 to 380. Each had its own namespaces, and all but the
+original fault scripts had their stores on a tmpfs. The figures are from that run. These were repeated after further fixes, with the same verdicts:
+
+| At | Repeated |
+|---|---|
+| aa15c5e5 | All outside suites, the original fault scripts, both upgrades of a group, and that of one server by SIGKILL |
+| dc3a1b13 | pjdfstest, `fsx`, and the upgrade of a group with its standbys first. No write for at most 108 ms. |
 
 ## Outside suites
 
@@ -17,7 +22,7 @@ stores on a tmpfs.
 | `all` with `--minorversion 2` | 186 of 198 | Not run |
 
 `rangefs check` passed on each store afterwards. Minor version 2 adds one failure, EID4, which expects that flag 0x4 of EXCHANGE_ID is
-undefined. RFC 7862 defines it. With `--server-wide-grace`, pynfs warned once that grace ended 68 s after its clients had reclaimed.
+undefined. RFC 7862 defines it. With `--server-wide-grace`, pynfs warned once in each run that grace ended about 70 s after its clients had reclaimed.
 Probably the client of an earlier test was still recorded; that was not isolated.
 
 Of the 22 original scripts for faults 12.1 to 14.6, 19 pass. Those of 12.3 and 14.6 use `MAP_SHARED` without the option. That of 14.3 expects
