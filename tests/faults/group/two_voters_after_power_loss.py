@@ -49,8 +49,13 @@ def run_test(group):
     group.start_members("abc" if IS_CONTROL else returning)
     if not IS_CONTROL and not is_absent:
         expected = f"in-sync members: [{missing}]"
-        poll_until(lambda: group.find_primary() or expected in group.describe_member("b"), 20)
-        if poll_until(group.find_primary, 3) or expected not in group.describe_member("b"):
+
+        def is_missing_member_named():
+            """During a stall of the other running member, the reason names that one too."""
+            return expected in group.describe_member("b")
+
+        poll_until(lambda: group.find_primary() or is_missing_member_named(), 20)
+        if poll_until(group.find_primary, 3) or not poll_until(is_missing_member_named, 20):
             return False, f"no service, and {expected!r}", group.describe_member("b")
         if is_replaced:
             group.delete_data("c")
