@@ -29,7 +29,7 @@ The full close with 256 KiB in each file, on 10, 4 and 18 cores. The builds ran 
 - No gain of the handoff p99 is shown: the medians are 5.17 and 5.74, and the ranges overlap. The two quiet runs are near the floors of 4 and 3 ms, and the median of five misses them.
 - The server takes 7.2 cores as before, against a floor of 6. [The estimate](../design/server/storm-cpu-time.md) of 6.4 was wrong.
 - In quiet runs the mount's p99 is lower, 5.1 and 6.6 against 10.0 to 11.5, although a baseline run that was not quiet had 5.8.
-- The library's p50 is higher in every pair, by 12 and 13% in the two quiet pairs. The cause was not investigated.
+- The library's p50 is higher in every pair, by 12 and 13% in the two quiet pairs. [Later runs](../design/server/storm-cpu-time.md#each-change-reverted) did not confirm that.
 - The suspected regression of the mount's rate did not appear: 12,761 against 12,381, in quiet runs. The floor of 18,000 is missed.
 
 ## A group

@@ -9,10 +9,10 @@
 ## Method
 
 The build is d76fb8c7, on a virtual machine with 32 AMD EPYC cores, 64 GiB, ext4 and Linux 7.3 with a tick of 4 ms. The close is the full one: 3,000 desktops, 40,000 files, 400 clerks and
-60 batch jobs, on 10, 4 and 18 cores. Each file has 256 KiB, because the disk cannot hold the usual 1 MiB. Every history was clean, with 12.8 million holds.
+60 batch jobs, on 10, 4 and 18 cores. Each file has 256 KiB, because the disk cannot hold the usual 1 MiB. Every history in this entry was clean. A full run has 12.8 million holds.
 
 Three plain runs give the times. The hypervisor took 0.4 to 0.5 cores in their storms. The first populated the store, and the others restarted on it. The generator had a patch that logs when each process
-ends a phase. `schedstat`, `/proc/stat`, PSI and `diskstats` were sampled twice a second. One more run had `perf record` with kernel stacks. Two had a trace of the scheduler and of each RPC record's `send` and `recv`.
+ends a phase. `schedstat`, `/proc/stat`, PSI and `diskstats` were sampled twice a second. One more run had `perf record` with kernel stacks. Four had a trace of the scheduler and of each RPC record's `send` and `recv`.
 
 The limits were measured on the same machine:
 
@@ -20,7 +20,9 @@ The limits were measured on the same machine:
 |---|---|---|
 | An idle round trip; a synced write of 4 KiB | `rangefs-load roofline` | 0.066 ms; 0.105 ms |
 | Exchanges of ten loops with 460 clients | The same | 721,000 a second |
-| The bare storm | 3,460 processes with the close's timers, message sizes and 95,000 exchanges a second, and eight loops that only forward the messages of a handoff | p50 0.27 to 0.28 ms, p99 0.55 to 0.68 ms, 2.4 to 2.5 cores, in three quiet runs |
+| The bare storm | 3,460 processes with the close's timers, message sizes and 95,000 exchanges a second, and eight loops that only forward the messages of a handoff | p50 0.27 to 0.28 ms, p99 0.55 to 0.68 ms, 2.4 to 2.5 cores, in the three runs that lost at most 0.12 cores |
+
+This was the third machine. On the first two the hypervisor took 1 to 9 cores even from the bare storm, whose p99 was then 1.1 to 63 ms. Five closes on the first had 5.3, 62, 64, 211 and 532 ms, the last two with tracing.
 
 ## One server
 
@@ -61,23 +63,74 @@ In the storm, PSI shows a wait for a CPU in 16 to 17% of the time, for I/O in 3%
 
 ### Where a library handoff waits
 
-Means in microseconds, from the two traces. Tracing raised the library's p99 to 5.2 and 2.7 ms. Each stage is divided by the state of the thread that ends it.
+Means in microseconds. The library's p99 in the four traces was 5.2, 2.7, 2.0 and 3.1 ms. Each of a handoff's ten stages is divided by the state of the thread that ends it.
 
-| | Middle tenth | Slowest 1%, first trace | Second trace |
-|---|---|---|---|
-| The clerk's and the desktop's own work | 170 to 180 | 260 | 210 |
-| They wait for a timer, a wake-up or their CPU | 200 to 240 | 3,800 | 830 |
-| The server's loop runs, in the two stages that send | 70 to 80 | 1,200 | 510 |
-| The loop serves other requests before it reads this one, twice | 210 to 270 | 1,410 | 1,030 |
-| The loop waits for its CPU | 30 to 40 | 450 | 410 |
-| The loop sleeps, mostly for a mutex | 10 | 1,190 | 790 |
-| Total | 690 to 810 | 8,300 | 3,770 |
+| | Middle tenth | Slowest 1% of each trace |
+|---|---|---|
+| The clerk's and the desktop's own work | 150 to 160 | 250, 210, 260, 280 |
+| They wait for a timer, a wake-up or their CPU | 210 to 260 | 3,810, 830, 1,640, 1,460 |
+| The loop serves other connections before it reads this one, twice | 190 to 270 | 1,410, 1,030, 500, 830 |
+| The loop runs between a read and the send that it causes, twice | 70 to 80 | 1,200, 510, 590, 670 |
+| The loop waits for its CPU | 30 to 40 | 450, 410, 160, 250 |
+| The loop sleeps: for a mutex, or idle while the request waits for the log | 10 | 1,190, 790, 230, 650 |
+| Total | 670 to 810 | 8,300, 3,770, 3,370, 4,140 |
 
-The slowest 1% are not spread over the second: 80 to 90% of them fall into three or four windows of 50 ms. In those windows a background thread shares a CPU with an event loop, and the kernel gives it turns of up to one tick.
+The slowest 1% are not spread over the second. Four windows of 50 ms have 58 to 90% of them, and these causes recur:
 
-- From 380 to 460 ms it is the thread that refills the [heap reserve](../design/server/heap-reserve.md). It holds back only above 6 of 10 cores, which is just what the storm uses.
-- From 835 ms on it is the apply thread, because the storm's 150 MiB have filled the 128 MiB in which a [burst stays](../design/storage/peaks-of-load.md).
-- Once or twice in each trace, all loops then stop for 3 to 4 ms behind the preempted one, which must have held a mutex. That explains the sleeping loops, and the queues that follow.
-- In the first trace the kernel's `kdamond` thread, which this virtual machine runs and which cannot be preempted, took 1,740 us of the clients' 3,800.
+- **A clerk's first handoff waits for a commit**, which [records it as a visitor](../design/state/witnessed-opens.md). Those are 2.3% of the handoffs. Their median is 1.2 to 1.7 ms, and they are 16 to 35% of the waits over 2 ms.
+  Without them, the p99 of eight runs would be 0.1 to 0.6 ms lower.
+- **A background thread shares a CPU with a pinned loop.** Despite its slice of 0.1 ms, it keeps the CPU until the next tick. In every trace the apply thread does so from about 830 ms on, when the storm's 150 MiB have filled the 128 MiB in which
+  a [burst stays](../design/storage/peaks-of-load.md). In two, the [heap reserve](../design/server/heap-reserve.md) was refilled from 380 to 460 ms: that waits only above 6 of 10 cores, which is just what the storm uses.
+- **All loops then stop for 2 to 4 ms**, once or twice in three of the traces. They sleep until another loop or the commit thread wakes them, so the preempted thread must have held a mutex. We did not trace which.
+- **The machine.** Its `kdamond` kernel thread cannot be preempted, and kept a loop from its CPU for up to 28 ms. In the first trace it is 1,740 us of the clients' 3,810.
 
-The mount has 13% of the handoffs, and 32 and 71% of the slowest. Its handoff is five FUSE requests in turn, so it meets a stall more often. Its slowest were in the same windows.
+The mount has 13% of the handoffs, and 32 to 71% of the slowest. Its handoff is five FUSE requests in turn, all through one thread of the mount and one loop of the server, so a stall of either delays every batch job.
+
+### Two fixes that gained no handoff time
+
+Runs of 5 to 7 s, in turn. Each cell has the handoff p99 in ms, and after it the cores that the hypervisor took in the storm.
+
+| Variant | Runs | Durable write's p99 in the storm |
+|---|---|---|
+| Unchanged | 2.53 (0.29), 5.72 (2.67), 1.77 (0.05), 11.6 (0.16), 3.06 (0.61) | 3.8, 10.5, 3.0, 3.5, 6.0 |
+| Background threads on a CPU of their own | 3.32 (1.05), 2.32 (0.76), 3.03 (0.51), 2.54 (0.33), 10.1 (1.02) | 7.1, 5.2, 5.2, 5.5, 7.1 |
+| Unchanged, at e0bafc70 | 5.09 (0.90), 2.11 (0.07), 2.18 (0.11), 2.13 (0.04), 2.36 (0.10), 2.25 (0.09) | 5.5, 3.4, 3.5, 4.2, 3.4, 3.9 |
+| 160 MiB for a burst; the heap's thread waits above 4 cores, and yields after each block | 1.84 (0.07), 3.46 (0.83), 4.00 (0.21), 2.15 (0.02), 2.68 (0.16), 2.21 (0.29) | 2.0, 3.7, 2.6, 2.4, 3.2, 2.6 |
+
+**Wrong guess: those stalls decide the p99.** The second variant thins out the slow handoffs of the storm's last 200 ms and shortens the writes' tail, but the handoff p99 follows the stolen time and the other causes.
+It would also fit the buffer to this benchmark's size, for 32 MiB more. Neither was kept, and the second one's three parts were not timed separately.
+
+## Where it breaks
+
+The same machine, on the store of the earlier runs. Waits are in ms, in run order. An asterisk marks a storm from which the hypervisor took over 1.2 cores.
+
+| Load | Handoff p50 | Handoff p99 | Desktops' p99 | What limits it |
+|---|---|---|---|---|
+| The close | 0.76, 0.70, 0.72 | 3.5, 3.0, 2.8 | 2.4, 2.2, 2.1 | |
+| 5% writes: 53,000 a second | 0.79, 1.0, 0.88 | 3.0, 6.1, 3.1 | 4.7, 8.4, 5.5 | Holds, on 7.0 server cores |
+| Hot files: skews of 0.99, and four times the clerks' updates | 0.76, 0.94, 1.2* | 2.9, 12, 5.7* | 3.2, 5.5, 5.2* | Holds, on 6.6 to 6.9 cores |
+| Those updates on only ten files | | | 2.4 | Later locks have a p99 of 640 to 700 ms, at 14,700 of 19,000 a second. The cores are idle. By calculation, the hottest record is asked for 1,300 times a second, and each hold has a write of 1.2 ms |
+| Twice the storm: 20,000 files in 0.5 s | 18*, 3.0, 2.1 | 92*, 44, 19 | 23*, 7.6, 5.2 | At capacity: it ends 11 to 18 ms late, or 97* |
+| Twice the storm: 40,000 files in 1 s | 2.9 | 47 | 26 | The server uses 8.5 of 10 cores, and the clients 15 of 18 |
+| All 20,000 at once | 464*, 233, 195 | 904*, 393, 371 | 285*, 52, 40 | 50,000 handoffs a second, with their writes |
+| Twice the desktops' rate | 17*, 2.3, 8.5 | 115*, 42, 79 | 55*, 17, 44 | The generator: its 18 cores have 0.1 to 1.2 idle, and the server's 10 have 3 |
+| **Twice the batch share: 120 jobs** | 0.67, 1.3*, 1.1*, 0.70, 0.77 | **6.3, 201*, 25*, 123, 80** | 1.9, 5.5*, 4.5*, 1.8, 2.1 | **The mount.** The library's p99 stays at 1.6 to 2.0 in the quiet runs |
+| 240 batch jobs | 33 | 1,080 | 3.0 | The mount completes 6,200 of their 12,000 updates a second. The library's p99 is 2.0 |
+| 10% writes | 3.4 | 160 | 2,080 | **The store**: 54,000 to 67,000 writes a second, with the disk 80% busy at 560 to 670 MB/s |
+| 20% writes | 14* | 389* | 10,200* | The same, at 36,000 to 67,000 |
+
+- **The mount breaks first.** With 180 jobs its request thread was saturated. Two fifths of that thread's time are the unlock after a wake-up, and no function of ours has 1%. It needs a second thread or fewer requests, not a local fix.
+- Past the store's capacity, handoffs do wait behind the writers, presumably because a clerk's eight threads are all in writes: at 10% the p99 of `start_lag` is 155 of the 160 ms. The admission thread then takes 0.6 to 0.7 cores.
+- The 9.8 GiB of files had a pool of 17.6 GiB after a dozen closes, and it then grew no further.
+
+### ACLs and a quota
+
+Alternately, each on a new store. The second row has ACLs of eight entries, another owner, and a tree quota with both limits.
+
+| | Server cores | Library p50 | Mount p50 | Handoff p99 | Stolen cores |
+|---|---|---|---|---|---|
+| Without | 6.36, 6.07, 6.10 | 0.91, 0.70, 0.72 | 1.85, 1.13, 1.22 | 9.1, 3.7, 4.6 | 1.09, 0.42, 0.71 |
+| With | 6.28, 6.31, 6.08 | 0.78, 0.83, 0.67 | 1.87, 1.67, 1.40 | 6.1, 6.4, 3.4 | 0.85, 0.42, 0.26 |
+
+The limit is 10%. By their medians, the server's cores (3%) and the library (8%) are within it, and within the noise. **The mount is not**: its median is 37% higher, or 18 to 25% relative to the library's of the same run.
+In a trace, a batch job slept eight times in a handoff instead of five, and the server got no more messages. Three runs cannot resolve 10% of the p99.

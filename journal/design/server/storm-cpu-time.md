@@ -44,6 +44,19 @@ recovery records are 4%, and `cachestat` is 2%. **4.5 cores need fewer messages,
 - The threads' own times showed what the profile of the loops had not: the apply and checkpoint threads took 0.5 cores, because only servers with fewer than 8 cores [deferred a burst](../storage/peaks-of-load.md).
   All do now. That moves the work to the following seconds and does not remove it. It costs up to 128 MiB of resident memory.
 
+### Each change reverted
+
+These are later closes of 5 s with all kept changes. They do not repeat the gain of sending each reply before the next read.
+
+| Variant | Handoff p99 of quiet runs, ms | Of runs with stolen cores | Server cores |
+|---|---|---|---|
+| All changes | 2.95, 3.54 | 6.6, 6.8 | 6.9 to 7.1 |
+| Without the reply before the next read (08322809) | 2.69, 2.56, 2.75 | 12.9 | 6.9 to 7.1 |
+| Without 8574c8a4 and e8e954ca | | | 7.2 to 7.5 |
+
+Those three commits were later merged into d76fb8c7. The library's p50 that [seemed 12% higher](../../measurements/figures-of-0-5-0.md) was not confirmed: it followed the stolen cores.
+[Traces of single handoffs](../../measurements/where-the-time-goes.md) show what the tail consists of.
+
 ## A group on 12 cores
 
 Each close began 2 s after a restart of the members, as in [the earlier series](../replication/commit-latency.md) whose handoff p99 of 44 to 777 ms had no explanation.
