@@ -77,7 +77,7 @@ Means in microseconds. The library's p99 in the four traces was 5.2, 2.7, 2.0 an
 
 The slowest 1% are not spread over the second. Four windows of 50 ms have 58 to 90% of them, and these causes recur:
 
-- **A clerk's first handoff waits for a commit**, which [records it as a visitor](../design/state/witnessed-opens.md). Those are 2.3% of the handoffs. Their median is 1.2 to 1.7 ms, and they are 16 to 35% of the waits over 2 ms.
+- **A clerk's first handoff waits for a commit**, which [records it as a visitor](../design/state/witnessed-opens.md). Those are 2.3% of the handoffs. Their median is 1.2 to 1.7 ms, and they are 12 to 35% of the waits over 2 ms.
   Without them, the p99 of eight runs would be 0.1 to 0.6 ms lower.
 - **A background thread shares a CPU with a pinned loop.** Despite its slice of 0.1 ms, it keeps the CPU until the next tick. In every trace the apply thread does so from about 830 ms on, when the storm's 150 MiB have filled the 128 MiB in which
   a [burst stays](../design/storage/peaks-of-load.md). In two, the [heap reserve](../design/server/heap-reserve.md) was refilled from 380 to 460 ms: that waits only above 6 of 10 cores, which is just what the storm uses.
@@ -134,3 +134,58 @@ Alternately, each on a new store. The second row has ACLs of eight entries, anot
 
 The limit is 10%. By their medians, the server's cores (3%) and the library (8%) are within it, and within the noise. **The mount is not**: its median is 37% higher, or 18 to 25% relative to the library's of the same run.
 In a trace, a batch job slept eight times in a handoff instead of five, and the server got no more messages. Three runs cannot resolve 10% of the p99.
+
+## A group of three on separate machines
+
+The build is 1b168d1c. Three members with etcd, and six client machines, have 8 virtual cores each, and no larger ones could be joined. User-space tunnels connect them, with an MTU of 60,000 and an idle round trip of 1.4 to 1.8 ms.
+Each client machine has a mount for its batch jobs. Speeds vary by machine and by the minute: with 600 connections, a bare echo on the three members reached 56,000, 33,000 and 20,000 exchanges a second.
+
+**No group carries the full close on this network**, because its storm has 103,000 exchanges. More client machines would not help: they were 57 to 85% idle. So the table also has a quarter of the close.
+The limit of a handoff is two round trips, 3.2 ms. That of the storm is 1 s for a quarter, and for the full close 1.8 to 5.2 s at the echo's rates, before any replication.
+
+A fault begins 0.3 to 0.5 s into the storm. A pause lasts 4 s and a partition 6 s. "Normal" is the time from the fault to the first second in which each 100 ms has a desktops' p99 below 60 ms.
+
+| Size | Fault | Files handed over: 50%, s | 90% | Last | Handoff p50, ms | p99 | Desktops' p99 | No lock for, s | Normal after, s |
+|---|---|---|---|---|---|---|---|---|---|
+| Quarter | None | 0.52 to 0.56 | 0.92 to 0.93 | 1.04, 1.04, 1.17, 1.30 | 12, 15, 21, 24 | 41, 45, 105, 108 | 22, 25, 46, 50 | 0.03 | |
+| | Primary killed | 0.51 to 0.66 | 0.94 to 1.03 | 1.41, 1.53, 1.14 | 31, 36, 19 | 440, 393, 222 | 285, 218, 151 | 0.07, 0.09, 0.09 | 1.8, 0.5, 0.3 |
+| | Primary paused | 0.51 to 0.53 | 1.32 to 1.33 | 1.75, 1.66, 1.59 | 60, 58, 42 | 743, 776, 684 | 570, 570, 537 | 0.47, 0.48, 0.46 | 1.0, 1.7, 0.9 |
+| | Primary cut off | 1.01 to 1.08 | 1.32 to 1.97 | 1.79, 3.00, 1.67 | 412, 452, 419 | 805, 1,504, 817 | 638, 1,141, 604 | 0.51, 0.53, 0.47 | 1.1, 2.3, 1.1 |
+| Full | None | 3.2, 2.4, 2.0 | 5.7, 4.9, 4.0 | 8.6, 8.9, 7.8 | 2,630, 1,890, 1,520 | 6,821, 6,591, 6,210 | 8,321, 10,200, 11,270 | At most 0.1 | Over 7, over 19, 18.7 |
+| | Primary killed | 2.1, 2.9 | 3.9, 5.3 | 7.4, 8.0 | 1,650, 2,450 | 5,823, 6,491 | 8,321, 9,127 | 0.30, 0.44 | 13.7, over 19 |
+| | Primary paused | 2.6 | 4.5 | 8.2 | 2,090 | 6,350 | 9,127 | 0.23 | Over 19 |
+| | The same, 2.6 s before the storm | 3.4 | 6.7 | 13.8 | 2,910 | 9,931 | 16,640 | 0.71 | Over 22 |
+| | Primary cut off | 3.2 | 6.3 | 10.4 | 2,680 | 8,126 | 10,740 | 0.64 | Over 19 |
+| | Standby cut off | 2.3 | 4.5 | 9.5 | 1,730 | 6,702 | 11,270 | 0.11 | Over 19 |
+
+No run lost a lock, and a failover of the full close reclaimed 153,000. Under overload, replies that are still queued in the tunnels shorten the time without a lock, so 0.23 s is less than the lease.
+Half of the desktops were connected after 6 to 10 s at a quarter, and after 20 to 39 s at full size. The last followed within 1 and 6 s.
+
+| Cores of the primary's 8, in undisturbed storms | Server | Tunnel and other | Idle | Stolen | Server threads in the run queue | MB/s sent |
+|---|---|---|---|---|---|---|
+| Quarter | 2.3 to 2.7 | 1.7 to 2.0 | 2.6 to 3.5 | 0.5 to 0.9 | 2.0 to 2.9 | 133 to 136 |
+| Full | 2.2 to 2.8 | 1.5 to 2.1 | 2.8 to 3.4 | 0.1 to 1.5 | 2.2 to 3.7 | 88 to 148 |
+
+- **The machines wait for the network.** The full storm needs about 540 MB/s from the primary, which sends no more than on the normal day before it. It then retransmits over 3,000 segments a second,
+  and durable writes fall from 12,600 a second to between 4,600 and 6,700. The last handoffs are last because they queue behind their clerk's earlier ones: `start_lag` is 96% of the p99.
+- The server's threads wait for a CPU as long as they run, although three cores are idle. The likely cause is that its pinned loops cannot avoid the tunnel's threads. Unpinned loops were not tried.
+- These runs cannot tell whether the 42 ms of a group on one machine come from its shared cores: the network alone puts a quarter of the close there.
+- In two of the nine full runs the primary [counted as slow](../../docs/replication.md#slow-members) and handed over, while the desktops filled their caches. That [was seen before](close-across-machines.md#with-the-striped-stream), and is why one partition hit a standby.
+  The fault before the storm was a mistake too: that run's set-up ended late.
+
+## What stands in the way of 2 ms
+
+| Storm on one machine | Server cores | p50, ms | p99 | Runs |
+|---|---|---|---|---|
+| Bare | 2.4 to 2.5 | 0.27 to 0.28 | 0.55 to 0.68 | 3 |
+| Bare, with 33 us of computing for each message in the server | 5.6 | 0.50 | 1.39 | 1 |
+| rangefs, at most 0.12 cores stolen | 5.9 to 6.1 | 0.59 to 0.65 | 1.77 to 2.36 | 6 |
+| rangefs, 0.4 to 0.5 stolen | 5.9 to 6.2 | 0.70 to 0.76 | 2.8 to 3.5 | 3 |
+| Bare, 0.4 to 1.3 stolen | 2.6 to 2.7 | 0.31 to 0.34 | 0.98 to 4.3 | 5 |
+
+1. **The server's cost for each message.** It keeps the loops two thirds busy, and a handoff queues twice behind other connections. The second row shows that this alone takes 1.4 of the 2 ms. It is 2.7 cores of user code,
+   [in no single function](../design/server/storm-cpu-time.md). Only fewer or cheaper messages lower it, or loops that share one queue.
+2. **The mount and the first handoffs.** In the third row the library's p99 is 1.7 to 2.1 ms and the mount's 2.4 to 3.8. The clerks' first handoffs, which wait for a commit, add 0.1 to 0.3 ms to the total.
+3. **The host.** Once it takes half a core, even the bare storm can miss 2 ms. A gain of under 0.5 ms needs a dedicated machine to be seen.
+
+The preemption of loops by background threads is visible in every trace, but removing it gained nothing measurable. Nearer than 2 ms is the mount's limit, which the close reaches at twice its batch jobs.

@@ -141,7 +141,7 @@ must have late timers for under 5% of the time. The test runs with the default t
 ## On separate machines
 
 The promise check with seed 105 then passed on a host with a load average near 100, and the test passed six times under
-ThreadSanitizer. [docs/replication.md](../../../docs/replication.md#a-member-slows-down) has the closes. A slow standby was harmless at once. A
+ThreadSanitizer. [Another entry](../../measurements/machine-faults-in-0-3-0.md#a-member-slows-down) has the closes. A slow standby was harmless at once. A
 slow primary was not, although it had handed over 2 s before the storm:
 
 | Slow primary | Runs within 1.5 times | Median handoff p99 for each kind of fault, ms | Undisturbed |
