@@ -99,6 +99,7 @@ Runs of 5 to 7 s, in turn. Each cell has the handoff p99 in ms, and after it the
 
 **Wrong guess: those stalls decide the p99.** The second variant thins out the slow handoffs of the storm's last 200 ms and shortens the writes' tail, but the handoff p99 follows the stolen time and the other causes.
 It would also fit the buffer to this benchmark's size, for 32 MiB more. Neither was kept, and the second one's three parts were not timed separately.
+A buffer of 192 MiB was then kept [for its gain in a group](where-the-time-goes-in-a-group.md). It too only fits the brief's storm: a larger one meets the same stalls later.
 
 ## Where it breaks
 
