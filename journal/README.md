@@ -207,6 +207,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [The three failures at full size](measurements/failures-at-full-size.md)
 - [What each step of the fast failover gained](measurements/fast-failover-figures.md)
 - [The figures of 0.5.0](measurements/figures-of-0-5-0.md)
+- [The figures of the 0.5.0 release](measurements/figures-of-the-0-5-0-release.md)
 - [Faults on separate machines, in 0.3.0](measurements/machine-faults-in-0-3-0.md)
 - [Ordinary programs on a mount, against 0.4.0](measurements/ordinary-programs.md)
 - [The close at ten times the size](measurements/ten-times-close.md)

@@ -1,0 +1,49 @@
+# The figures of the 0.5.0 release
+
+The questions were which floors the release meets, and how it compares with 0.4.0, 0.3.0, the first working version and NFS-Ganesha. The machines were virtual, with 32 AMD EPYC cores,
+125 GiB, Linux 6.18 and ext4. Waits are in ms, in run order. An asterisk marks a run that was not quiet: the hypervisor took more than 1.2 cores in one of its seconds.
+Every run is listed, and every history was clean.
+
+## One server, against older versions
+
+The full close with 256 KiB in each file, on 10, 4 and 18 cores, each time on a new store. The versions ran in five rounds, with the seeds 9100 to 9104, and the three releases took turns to be first.
+Each had its own server, library and mount, and the same workload file. The old generators got a patch that gives library clients time slices of 0.1 ms, as today's does.
+
+02c81de's own generator has no reads and no data. So that of 0.3.0 was built against its library, with separate calls where today's library combines a lock and a read. It ran in rounds 1, 3 and 5.
+
+| | 0.5.0 (12ba6d03) | 0.4.0 (1abd9cd) | 0.3.0 (714d785) | 02c81de |
+|---|---|---|---|---|
+| Most cores that the hypervisor took | 3.25*, 0.19, 6.07*, 0.09, 0.03 | 0.69, 0.41, 1.45*, 4.94*, 0.63 | 3.18*, 0.87, 2.57*, 0.40, 0.26 | 0.87, 0.39, 6.37* |
+| **Handoff p99** | 47.1, 3.86, 79.9, 2.90, 3.13 | 13.9, 16.7, 25.0, 237, 21.5 | 9.24, 3.23, 5.87, 2.40, 2.45 | 9,637, 9,142, 9,626 |
+| Its median; that of the quiet runs | 3.86; 3.13 | 21.5; 16.7 | 3.23; 2.45 | 9,626; 9,390 |
+| Handoff p99, library | 15.9, 3.61, 35.9, 2.70, 2.84 | 6.24, 15.6, 9.24, 140, 18.8 | 8.24, 2.90, 4.77, 2.22, 2.22 | 154, 107, 136 |
+| Handoff p99, mount | 92.4, 4.96, 129, 4.79, 5.66 | 20.7, 20.5, 52.5, 306, 31.2 | 12.4, 4.01, 8.21, 3.32, 4.91 | 11,013, 10,178, 11,007 |
+| Handoff p50 | 3.51, 1.05, 11.0, 1.04, 0.953 | 2.56, 6.08, 3.02, 22.1, 6.04 | 1.73, 0.956, 1.28, 0.885, 0.839 | 61.9, 43.9, 47.8 |
+| Handoff p50, library | 3.10, 1.00, 9.82, 0.992, 0.901 | 2.43, 5.76, 2.82, 21.2, 5.76 | 1.61, 0.908, 1.19, 0.852, 0.802 | 56.9, 41.0, 44.0 |
+| Handoff p50, mount | 17.6, 1.35, 24.2, 1.40, 1.33 | 4.54, 8.58, 5.03, 53.2, 8.23 | 2.91, 1.36, 2.25, 1.17, 1.14 | 6,081, 6,243, 6,494 |
+| **Desktops' p99** | 11.0, 2.62, 26.2, 9.44, 6.03 | 4.19, 10.5, 1,745, 65.0, 11.5 | 6.03, 2.88, 4.46, 2.75, 2.49 | 15,032, 14,496, 15,032 |
+| Its median; that of the quiet runs | 9.44; 6.03 | 11.5; 10.5 | 2.88; 2.75 | 15,032; 14,764 |
+| Durable write in the storm, p50 | 4.46, 1.31, 12.6, 1.31, 1.25 | 2.23, 4.72, 2.62, 16.8, 4.72 | 2.49, 1.31, 1.90, 1.44, 1.18 | 44.0, 37.7, 39.8 |
+| Durable write in the storm, p99 | 15.7, 3.54, 32.5, 2.75, 3.93 | 5.77, 15.2, 9.44, 79.7, 18.9 | 7.86, 3.54, 6.03, 3.41, 4.46 | 96.5, 75.5, 71.3 |
+| Server cores in the storm | 6.96, 7.00, 6.53, 7.01, 6.75 | 6.49, 6.22, 6.45, 6.12, 6.15 | 6.42, 6.54, 6.46, 6.49, 6.42 | 9.87, 9.89, 9.80 |
+| Server memory without the page cache, MiB | 611, 639, 589, 594, 596 | 340, 375, 414, 394, 390 | 381, 401, 393, 342, 392 | 137, 144, 136 |
+| Millions of holds in the history | 12.8 | 12.8 | 12.8 | 4.8, 5.0, 4.6 |
+
+- Against 0.4.0, the handoff p99 is a fifth, and the ranges of the quiet runs do not overlap.
+- The floor is 0.3.0's figures, and both are missed. The handoff p99 is 20% higher, and 28% in the three rounds in which both were quiet. The desktops' p99 is higher in two of those three.
+- The server takes 7.0 cores against a floor of 6, and half as much memory again as 0.3.0.
+- The handoff p99 is 2,500 times lower than at 02c81de, which completed under 40% of the offered operations.
+
+## NFS-Ganesha and the mount
+
+`scripts/benchmark peer --match library` ran in rounds 2 to 4, and `workloads/mount-updates.toml` in each round. All these runs were quiet.
+
+| A second | 0.5.0 | NFS-Ganesha 4.3 | Ratio in each round | Of the medians | Floor |
+|---|---|---|---|---|---|
+| Lock pairs | 138,248, 153,490, 146,399 | 35,286, 36,572, 33,816 | 3.92, 4.20, 4.33 | 4.1 | 4.4 |
+| Their p99 | 4.46, 3.93, 3.93 | 17.8, 17.8, 18.9 | | | |
+| Locked durable updates | 67,971, 72,553, 70,306 | 15,026, 15,995, 13,006 | 4.52, 4.54, 5.41 | 4.7 | 5.4 |
+| Their p99 | 12.6, 11.5, 12.1 | 92.3, 44.0, 122 | | | |
+| Opens with an update on one mount | 13,259, 12,319, 12,899, 12,228, 12,582 | | | | 18,000 |
+
+All three floors are missed. The first two are 0.3.0's [ratios on another machine](close-in-0-3-0.md), and 0.3.0 did not run these workloads here.
