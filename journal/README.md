@@ -210,6 +210,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [The figures of the 0.5.0 release](measurements/figures-of-the-0-5-0-release.md)
 - [Faults on separate machines, in 0.3.0](measurements/machine-faults-in-0-3-0.md)
 - [Ordinary programs on a mount, against 0.4.0](measurements/ordinary-programs.md)
+- [The promise check of release 0.5.0](measurements/promise-check-of-0-5-0.md)
 - [The close at ten times the size](measurements/ten-times-close.md)
 - [Where the time goes in a group](measurements/where-the-time-goes-in-a-group.md)
 - [Where the close's time goes](measurements/where-the-time-goes.md)
