@@ -47,3 +47,42 @@ Each had its own server, library and mount, and the same workload file. The old 
 | Opens with an update on one mount | 13,259, 12,319, 12,899, 12,228, 12,582 | | | | 18,000 |
 
 All three floors are missed. The first two are 0.3.0's [ratios on another machine](close-in-0-3-0.md), and 0.3.0 did not run these workloads here.
+
+## A group, on a contended host
+
+The cases of `scripts/benchmark-group --directory /dev/shm` ran at e23f81d3 on a second machine, in the table's order, each with a new seed. **No run was quiet, so they say nothing about the floors.**
+The runs were slow enough to exceed the time for them, which left the last three cases with two runs. The third switchover ran on a second group.
+
+| Fault | Cores that the hypervisor took | Handoff p99 | Library | Mount | Handoff p50 | Desktops' p99 | No write for |
+|---|---|---|---|---|---|---|---|
+| None, populating | 11.0, 6.06 | 411, 108 | 311, 77.9 | 486, 150 | 66.5, 5.19 | 260, 41.9 | 11, 5 |
+| None | 11.1, 4.00, 15.1 | 195, 164, 348 | 179, 54.0, 186 | 221, 228, 425 | 33.7, 12.2, 43.5 | 62.9, 35.7, 143 | 10, 15, 10 |
+| Standby killed | 19.1, 16.7, 4.11 | 971, 780, 42.0 | 500, 557, 17.3 | 1,110, 881, 102 | 216, 180, 2.10 | 1,745, 2,953, 9.96 | 35, 15, 6 |
+| Standby paused | 18.7, 16.9, 19.4 | 4,307, 16.4, 437 | 3,413, 16.2, 344 | 5,246, 17.0, 491 | 1,398, 1.77, 82.7 | 5,100, 570, 872 | 22, 10, 14 |
+| Standby slow | 17.3, 9.41, 11.9 | 932, 657, 607 | 728, 535, 326 | 1,041, 741, 690 | 375, 203, 114 | 1,208, 419, 302 | 38, 8, 7 |
+| Switchover | 18.9, 1.75, 16.8 | 6,866, 478, 2,254 | 4,593, 343, 1,659 | 7,199, 513, 2,353 | 3,119, 6.62, 872 | 6,174, 319, 1,544 | 103, 68, 54 |
+| Primary killed | 14.4, 12.0 | 5,832, 263 | 3,581, 230 | 6,012, 306 | 2,267, 16.0 | 6,442, 185 | 32, 54 |
+| Primary paused | 16.3, 10.4 | 8,419, 793 | 4,821, 695 | 9,579, 842 | 2,175, 316 | 12,348, 638 | 21, 363 |
+| Primary and mount paused | 18.4, 3.89 | 12,898, 4,049 | 12,912, 651 | 12,529, 4,081 | 6,069, 33.6 | 12,348, 570 | 350, 439 |
+
+They do show that all 23 histories stay clean with up to 19 of 32 cores missing. Each fault of the primary caused exactly one new epoch, and no other run caused any.
+The 21 ms without a write under a paused primary is below the time to detect a pause, and was not explained.
+
+So the manual has the nine quiet runs [with the larger burst buffer](where-the-time-goes-in-a-group.md#the-table) for the undisturbed group, and the [runs of 647641fe](figures-of-0-5-0.md#a-group), before that buffer, for the faults.
+
+## Ten minutes of sustained updates
+
+`storage_benchmark model --files 40000 --records 12800 --uniform --no-reads --cold --seconds 600 --rate 40000` ran once at 1b168d1c, on 8 cores with 32 GiB and a shared virtio disk.
+The hypervisor took 67 s of CPU time in all.
+
+| | Result | Floor |
+|---|---|---|
+| Updates a second; in the worst and the best second | 39,999; 2,343, 62,129 | 40,000 |
+| Update p50; p99; longest | 1.4; 6,649; 6,990 | p99 50, longest 1,000 |
+| Recovery record p50; p99; longest | 1.4; 47.6; 1,544 | |
+| For each update | 44.6 us of CPU time, 0.79 device writes, 14.6 KiB | |
+| Longest sync of the log; write-back of blocks; checkpoint | 752; 1,529; 1,640 | |
+| Peak memory; start | 1,274 MiB; 1.4 s | |
+
+The rate is held, and the floor's waits are missed by far. The log reached its limit of 385 MiB, and 2.7 of the 24 million writes were blocked. The device stalled for up to 1.6 s,
+so it may be the cause. That was not separated.
