@@ -90,6 +90,18 @@ TEST_F(ResumeSessionTest, TheRestOfTheCompoundRunsOnTheFirstSlotOfTheNewSession)
   EXPECT_EQ(client_.get_reply(xid).status, Status::kCompleteAlready);
 }
 
+TEST_F(ResumeSessionTest, ADelayedRequestDoesNotReplaceALaterVerifier) {
+  ResumeSessionArgs args = make_args();
+  args.exchange.verifier[0] = 1;
+  const Reply reply = client_.get_reply(client_.send_without_sequence(args));
+  const SessionId session_id =
+      reply.get_result<ResumeSessionResult>(Op::kResumeSession).create.session_id;
+  EXPECT_EQ(client_.get_reply(client_.send_without_sequence(make_args())).status, Status::kNotSame);
+  EXPECT_EQ(client_.get_reply(client_.send_without_sequence(SequenceArgs{session_id, 2})).status,
+            Status::kOk);
+  EXPECT_EQ(client_.get_reply(client_.send_without_sequence(args)).status, Status::kOk);
+}
+
 TEST_F(ResumeSessionTest, FailsLikeEachOfItsParts) {
   EXPECT_EQ(client_.call_server(make_args()).status, Status::kSequencePos);
   ResumeSessionArgs args = make_args();
