@@ -542,6 +542,7 @@ were squashed into d76fb8c7, and are not in the history.
 - [A cancelled lock stopped delegation, and polling found no dead holder (2.15)](bugs/state/cancelled-lock-and-polling-waits.md)
 - [An open truncated the file that it had created before a restart (11.9)](bugs/state/creating-open-truncates-after-restart.md)
 - [A killed waiter's request revoked a silent holder (2.10)](bugs/state/dead-waiter-revokes-holder.md)
+- [A delayed RESUME_SESSION counted as its client's restart](bugs/state/delayed-resumption-counted-as-a-restart.md)
 - [A kernel client's local lock left it unfenced (9.18)](bugs/state/delegated-kernel-lock-was-not-fenced.md)
 - [A client was revoked while its reclaim waited for the server's disk (2.9)](bugs/state/disk-stall-during-reclaim.md)
 - [An exclusive creation created its file twice (11.6)](bugs/state/exclusive-creation-runs-twice.md)

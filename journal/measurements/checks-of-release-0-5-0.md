@@ -61,3 +61,8 @@ systemd. The commands of acls.md, quotas.md, backup.md and operations.md ran as 
 | delegations.md made all locks of a file wait in grace, and replication.md said that a lock never writes. Both predate reclaim bounds. | Corrected |
 | 0.4.0 calls a backup of format 4 "damaged in its header". `remove-quota` prints "quotas: none" while others remain. | Documented |
 | `retained_until` was 1 to 5 s after midnight, and moved between calls. A new schedule's first report has a `next` in the past, because it is due at once. | Unchanged |
+
+## Simulation
+
+At 88bd13df, the seeds 71,000,000 to 71,999,999 ran on one server. [One failed](../bugs/state/delayed-resumption-counted-as-a-restart.md), and passes with its fix.
+The seeds 81,000,000 to 81,049,999 passed on a group.

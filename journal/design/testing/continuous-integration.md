@@ -36,6 +36,9 @@ The sum, without the previous release's build, is about 42,000 s, or 22 minutes 
 A mount namespace for each test is also needed for correctness. A fault case's namespace copies every mount that exists at its start, so it would keep
 a concurrent test's FUSE mount alive, and that test's successor fenced.
 
+With a phase of their own on 32 EPYC cores, the fault cases took 530 s, and the other suites 748 s with the kernel client, 571 s with AddressSanitizer and 620 s with ThreadSanitizer.
+That phase leaves cores idle, so a cold run is longer than before. Reliability was worth more.
+
 ## Wrong guesses
 
 - We expected precompiled headers to halve the builds.
