@@ -34,6 +34,34 @@ Each had its own server, library and mount, and the same workload file. The old 
 - The server takes 7.0 cores against a floor of 6, and half as much memory again as 0.3.0.
 - The handoff p99 is 2,500 times lower than at 02c81de, which completed under 40% of the offered operations.
 
+## The burst buffer on one server
+
+The desktops' p99 in the quiet runs above is 2.6, 9.4 and 6.0, against 2.8 and 3.3 before 6709c7b4 raised the burst buffer [for a group](where-the-time-goes-in-a-group.md#the-table).
+To test that as the cause, b4e4de42 ran the same close with and without that commit's changes to `src/`. There were six rounds with the seeds 9200 to 9205, each run on a new store, and 128 MiB always ran first.
+
+| | 128 MiB | 192 MiB |
+|---|---|---|
+| Most cores that the hypervisor took | 0.27, 0.34, 7.27*, 8.08*, 7.45*, 0.04 | 0.39, 14.2*, 7.62*, 8.08*, 8.29*, 0.91 |
+| Desktops' p99 before the storm, 0 to 3 s | 1.70, 1.64, 5.77, 1.84, 570, 1.51 | 1.64, 37.7, 3.15, 2.23, 2.49, 2.88 |
+| In the storm, 3 to 4 s | 3.01, 3.93, 15.2, 7.34, 79.7, 2.75 | 2.88, 1,950, 28.3, 31.5, 143, 3.41 |
+| **In the rest of the close, 4 to 8 s** | 2.03, 1.97, 2.36, 3.41, 6.03, 1.84 | 3.01, 2,080, 11.0, 6.82, 7.60, 6.55 |
+| After the close | 2.03, 1.64, 2.03, 3.67, 2.62, 1.51 | 2.23, 126, 2.75, 2.75, 3.01, 1.57 |
+| **In the worst phase, quiet runs** | 3.01, 3.93, 2.75, all in the storm | 3.01, 6.55, both in the rest of the close |
+| Intervals of 0.1 s from 6 to 8 s with a desktops' p99 over 4, of 20 | 0, 0, 0, 2, 0, 0 | 16, not counted, 20, 2, 20, 4 |
+| Handoff p99 | 4.55, 4.37, 29.6, 13.2, 137, 3.15 | 3.78, 1,950, 66.7, 76.2, 177, 4.23 |
+| Durable write p99 in the storm | 5.24, 8.91, 19.9, 9.44, 75.5, 6.03 | 3.54, 520, 37.7, 41.9, 109, 6.29 |
+| In the rest of the close | 2.75, 2.75, 3.93, 5.77, 16.8, 2.62 | 7.08, 319, 50.3, 13.1, 16.3, 13.6 |
+| Server memory without the page cache, MiB | 539, 524, 545, 524, 538, 527 | 591, 637, 600, 595, 603, 592 |
+
+**The larger buffer is the probable cause, in the 4 s after the storm, but these runs do not prove it.** That phase was slower with it in all six rounds, and so were its durable writes in five.
+But only two rounds were quiet for both builds. In the first, the worst phases were equal. In the other, the run with 192 MiB lost more to the hypervisor, and was already slower before the storm.
+
+- The guess was that a larger backlog is applied right after the storm. The last round fits it, with 6 to 20 from 4.0 to 5.1 s. The first does not: it had at most 2.6 from 4 to 6 s, and up to 10 from 6 to 8 s. The mechanism was not found.
+- The smaller buffer has its own cost. In its quiet runs, the desktops' p99 rose to 4.5, 8.9 and 5.5 in the storm's last 0.2 s, against 2.6 and 3.5.
+- The quiet runs' handoff p99s overlap, so one server shows no gain there for about 60 MiB more memory.
+
+Nothing was changed. The next trial is 128 MiB for a server without a group, on a quiet host.
+
 ## NFS-Ganesha and the mount
 
 `scripts/benchmark peer --match library` ran in rounds 2 to 4, and `workloads/mount-updates.toml` in each round. All these runs were quiet.
