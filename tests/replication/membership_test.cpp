@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
+#include <thread>
 
 #include "etcd/etcd_client.h"
 #include "replication/ledger_clients.h"
@@ -113,6 +114,8 @@ TEST_F(MembershipTest, WritesContinueWhileAStandbyIsPaused) {
   group_.get_process(standby).pause();
   write_files(1);
   workload.wait_for_increments();
+  // Only a pause of over 200 ms, half the standby timeout, is logged. The writes can take less.
+  std::this_thread::sleep_for(400ms);
   group_.get_process(standby).resume();
   EXPECT_TRUE(wait_for_output(standby, "this process did not run for"));
   expect_files_on_member(standby, 1);
