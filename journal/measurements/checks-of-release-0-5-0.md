@@ -65,4 +65,4 @@ systemd. The commands of acls.md, quotas.md, backup.md and operations.md ran as 
 ## Simulation
 
 At 88bd13df, the seeds 71,000,000 to 71,999,999 ran on one server. [One failed](../bugs/state/delayed-resumption-counted-as-a-restart.md), and passes with its fix.
-The seeds 81,000,000 to 81,049,999 passed on a group.
+The seeds 81,000,000 to 81,049,999 passed on a group. After the fix, 120,000 further seeds passed on one server, and 6,000 on a group.

@@ -39,6 +39,9 @@ a concurrent test's FUSE mount alive, and that test's successor fenced.
 With a phase of their own on 32 EPYC cores, the fault cases took 530 s, and the other suites 748 s with the kernel client, 571 s with AddressSanitizer and 620 s with ThreadSanitizer.
 That phase leaves cores idle, so a cold run is longer than before. Reliability was worth more.
 
+An idle machine has races of its own. `WritesContinueWhileAStandbyIsPaused` expects the standby to log its pause, and failed in the second run of this schedule.
+Its writes had probably ended within the 200 ms below which no pause is logged. It now keeps the standby paused for 400 ms after them.
+
 ## Wrong guesses
 
 - We expected precompiled headers to halve the builds.
