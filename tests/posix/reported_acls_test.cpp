@@ -17,17 +17,15 @@ TEST(ReportedAclsTest, IgnoresAnOvertakenReplyButFollowsARollback) {
   EXPECT_EQ(acls.take_access_acl(), "old");
 }
 
-TEST(ReportedAclsTest, ACheckIsDoubtfulUntilTheKernelHasFetchedAChangedAcl) {
-  constexpr uint32_t kOwner = 1000;
+TEST(ReportedAclsTest, TheKernelCopyIsOutdatedUntilTheKernelHasFetchedAChangedAcl) {
   ReportedAcls acls;
-  acls.record_report({.uid = kOwner, .change = 1, .access_acl = "old"}, {});
-  EXPECT_FALSE(acls.may_have_used_outdated_copy(7));
+  acls.record_report({.change = 1, .access_acl = "old"}, {});
+  EXPECT_FALSE(acls.is_kernel_copy_outdated());
   EXPECT_EQ(acls.take_access_acl(), "old");
-  acls.record_report({.uid = kOwner, .change = 2, .access_acl = "new"}, {});
-  EXPECT_TRUE(acls.may_have_used_outdated_copy(7));
-  EXPECT_FALSE(acls.may_have_used_outdated_copy(kOwner));
+  acls.record_report({.change = 2, .access_acl = "new"}, {});
+  EXPECT_TRUE(acls.is_kernel_copy_outdated());
   EXPECT_EQ(acls.take_access_acl(), "new");
-  EXPECT_FALSE(acls.may_have_used_outdated_copy(7));
+  EXPECT_FALSE(acls.is_kernel_copy_outdated());
 }
 
 }  // namespace

@@ -195,19 +195,17 @@ void AttributeHandler::get_directory_attributes(fuse_req_t request,
   const Thread thread = credentials_.get_thread(request);
   const auto check = [=, this](const CachedAttributes& cached) {
     const uint64_t change = cached.attributes.change;
-    const FileSecurity permissions = get_security(cached.attributes);
-    if (is_searchable_by_all(permissions)) {
+    if (is_searchable_by_all(get_security(cached.attributes))) {
       inode->search_checks.record_searchable_reply(thread.thread_id, change);
       return reply(cached);
     }
-    inode->search_checks.record_private_reply(thread.thread_id, change, permissions,
-                                              services_.processes);
-    if (!may_be_squashed(caller) || thread.process_id == getpid()) return reply(cached);
+    inode->search_checks.record_private_reply(thread.thread_id, change, services_.processes);
+    if (thread.process_id == getpid()) return reply(cached);
     if (directory_cache_.has_search_permission(*inode, caller)) {
       inode->search_checks.confirm_check(thread.thread_id);
       return reply(cached);
     }
-    if (!is_checking_search(thread.thread_id)) return reply(cached);
+    if (!inode->has_reported_entry || !is_checking_search(thread.thread_id)) return reply(cached);
     check_search(inode, caller, [=](const client::Result<void>& access) {
       reply(access.map([&] { return cached; }));
     });

@@ -34,7 +34,6 @@ void hide_link_count(const Inode& inode, const client::Attributes& attributes,
 
 bool LookupHandler::is_search_checked(const Inode& directory, const client::Credentials& caller) {
   return directory.is_searchable_by_all ||
-         (!may_be_squashed(caller) && !directory.acls.may_have_used_outdated_copy(caller.uid)) ||
          directory_cache_.has_search_permission(directory, caller);
 }
 
@@ -60,6 +59,7 @@ fuse_entry_param LookupHandler::make_entry(fuse_ino_t parent, std::string_view n
     services_.link_removals.record_entry(parent, name, inode.node_id);
   }
   if (inode.directory_id) inodes_.set_location(inode, parent, name);
+  inodes_.get_inode(parent).has_reported_entry = true;
   return {.ino = inode.node_id, .attr = make_stat_with_kernel_size(inode, node.attributes)};
 }
 
@@ -154,8 +154,11 @@ void LookupHandler::send_lookup_as_open(const std::shared_ptr<Lookup>& lookup,
        .caller = lookup->caller,
        .is_speculative = true,
        .expected_file = open_predictor_.get_last_file(lookup->directory->node_id, lookup->name)},
-      [=, this, open_token = coherence_.begin_open()](const client::Result<client::File>& file) {
+      [=, this, open_token = coherence_.begin_open(),
+       ticket = directory_cache_.get_ticket(*lookup->directory)](
+          const client::Result<client::File>& file) {
         if (file) {
+          directory_cache_.record_searcher(*lookup->directory, *lookup->caller, ticket);
           open_predictor_.get_last_file(lookup->directory->node_id, lookup->name) =
               file->get_node().handle;
           open_predictor_.record_lookup(lookup->thread,
@@ -196,7 +199,8 @@ void LookupHandler::send_lookup(const std::shared_ptr<Lookup>& lookup) {
     directory_cache_.look_up_entry(*lookup->directory, lookup->name, lookup->caller, handle_entry);
   };
   const Inode& directory = *lookup->directory;
-  if (!is_search_checked(directory, *lookup->caller)) return handle_listed_entry(std::nullopt);
+  if (!is_search_checked(directory, *lookup->caller) && !has_passed_search_check(*lookup))
+    return handle_listed_entry(std::nullopt);
   services_.temporary_files.look_up_entry(
       directory, lookup->name, lookup->caller,
       [=, this, &directory](std::optional<client::Node> node) {
@@ -210,12 +214,8 @@ void LookupHandler::send_lookup(const std::shared_ptr<Lookup>& lookup) {
 bool LookupHandler::has_passed_search_check(const Lookup& lookup) {
   // Below `.snapshot`, the server also checks the current permissions, and the kernel does not.
   if ((*lookup.directory->directory_id & kSnapshotFileIdFlag) != 0) return false;
-  // The kernel does not know the rules of a server of another kind, and the mount does not know the
-  // groups of a caller that /proc hides.
-  if (!directory_cache_.has_leases(*lookup.directory) || lookup.thread.process_id == 0)
-    return false;
-  if (lookup.directory->acls.may_have_used_outdated_copy(lookup.caller->uid)) return false;
-  return !may_be_squashed(*lookup.caller) ||
+  // A server of another kind can deny the search of a directory whose mode allows it to all.
+  return directory_cache_.has_leases(*lookup.directory) &&
          lookup.directory->search_checks.has_passed_check(lookup.thread.thread_id);
 }
 
@@ -226,36 +226,16 @@ void LookupHandler::confirm_known_entry(const std::shared_ptr<Lookup>& lookup,
   directory_cache_.get_attributes(
       *lookup->directory, lookup->caller,
       [=, this](const client::Result<DirectoryCache::CachedAttributes>& directory) {
-        if (!directory) return finish_lookup(*lookup, tl::make_unexpected(denial));
-        const auto finish = [=, this](const client::Result<DirectoryCache::Entry>& found) {
-          if (!found && client::get_errno(found.error()) == EACCES)
-            return confirm_used_name(lookup, denial, get_security(directory->attributes));
-          const bool is_known = found && inodes_.find_inode(found->node.handle);
-          finish_lookup(*lookup, is_known ? found : tl::make_unexpected(denial));
-        };
-        if (const auto cached = directory_cache_.find_entry(*lookup->directory, lookup->name))
-          return finish(*cached);
-        const client::Credentials owner{.uid = directory->attributes.uid,
-                                        .gid = directory->attributes.gid,
-                                        .process_id = lookup->caller->process_id};
-        directory_cache_.look_up_entry(*lookup->directory, lookup->name, owner, finish);
+        // A client rule can deny each search that the permissions allow.
+        if (!directory || is_searchable_by_all(get_security(directory->attributes)))
+          return finish_lookup(*lookup, tl::make_unexpected(denial));
+        const fuse_ino_t parent = lookup->directory->node_id;
+        if (const auto known = inodes_.find_directory(parent, lookup->name))
+          return confirm_any_file(lookup, denial, {known->handle});
+        confirm_any_file(lookup, denial, inodes_.find_handles([&](const Inode& inode) {
+          return wal_indexes_.has_name(inode, parent, lookup->name);
+        }));
       });
-}
-
-void LookupHandler::confirm_used_name(const std::shared_ptr<Lookup>& lookup,
-                                      const client::Error& denial,
-                                      const FileSecurity& permissions) {
-  // A client rule, such as `map_to_user`, can deny each search that the kernel allows.
-  if (is_searchable_by_all(permissions) || lookup->directory->search_checks.has_used_permissions(
-                                               lookup->thread.thread_id, permissions)) {
-    return finish_lookup(*lookup, tl::make_unexpected(denial));
-  }
-  const fuse_ino_t parent = lookup->directory->node_id;
-  if (const auto directory = inodes_.find_directory(parent, lookup->name))
-    return confirm_any_file(lookup, denial, {directory->handle});
-  confirm_any_file(lookup, denial, inodes_.find_handles([&](const Inode& inode) {
-    return wal_indexes_.has_name(inode, parent, lookup->name);
-  }));
 }
 
 void LookupHandler::confirm_any_file(const std::shared_ptr<Lookup>& lookup,

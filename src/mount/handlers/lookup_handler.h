@@ -23,7 +23,8 @@ class LookupHandler {
   /// concurrent `umount` fail with EBUSY.
   void restore_private_directory();
 
-  /// Whether the kernel's check of the search permission has the same result as the server's.
+  /// Whether the server is known to allow `caller` the search. The kernel's check does not show
+  /// that: it knows no client rule, and can use permissions from an overtaken reply.
   bool is_search_checked(const Inode& directory, const client::Credentials& caller);
 
   struct Lookup {
@@ -47,15 +48,11 @@ class LookupHandler {
   /// Falls back to `send_lookup`.
   void send_lookup_as_open(const std::shared_ptr<Lookup>& lookup, client::Access access);
   void send_lookup(const std::shared_ptr<Lookup>& lookup);
-  /// Whether the server would have allowed the search that the kernel checked before this LOOKUP.
+  /// Whether the server allowed the search at some time during the system call of `lookup`.
   bool has_passed_search_check(const Lookup& lookup);
   /// For a LOOKUP that the server has denied after its search check passed. It succeeds if the name
-  /// leads to a file that the kernel knows, as the cache or the directory's owner sees it.
+  /// still leads to a file for which the kernel has used it.
   void confirm_known_entry(const std::shared_ptr<Lookup>& lookup, const client::Error& denial);
-  /// For a name that the owner may not look up either. It succeeds if the name still leads to a
-  /// file for which the kernel has used it. `permissions` are the directory's current ones.
-  void confirm_used_name(const std::shared_ptr<Lookup>& lookup, const client::Error& denial,
-                         const FileSecurity& permissions);
   void confirm_any_file(const std::shared_ptr<Lookup>& lookup, const client::Error& denial,
                         std::vector<client::Handle> files);
   /// `link_target` is empty unless `found` is a symbolic link whose target has just been read.

@@ -173,6 +173,13 @@ void DirectoryCache::look_up_entry(Inode& directory, const std::string& name,
           const client::Result<client::LeasedNode>& found) { callback(make_entry(found)); });
 }
 
+void DirectoryCache::record_searcher(const Inode& directory, const client::Credentials& caller,
+                                     LeasedDirectories::Ticket ticket) {
+  if (directory.is_searchable_by_all) return;
+  const std::lock_guard lock(mutex_);
+  get_group(directory).directories.store_searcher(*directory.directory_id, caller, ticket);
+}
+
 bool DirectoryCache::has_search_permission(const Inode& directory,
                                            const client::Credentials& caller) {
   const std::lock_guard lock(mutex_);

@@ -35,6 +35,9 @@ class DirectoryCache {
   void look_up_entry(Inode& directory, const std::string& name, const client::Caller& caller,
                      client::Callback<Entry> callback);
 
+  /// For another request in which the server has allowed `caller` to search `directory`.
+  void record_searcher(const Inode& directory, const client::Credentials& caller,
+                       LeasedDirectories::Ticket ticket);
   /// Whether the server has answered a lookup of `caller` since the permissions last changed.
   [[nodiscard]] bool has_search_permission(const Inode& directory,
                                            const client::Credentials& caller);

@@ -10,7 +10,7 @@ namespace rangefs::mount {
 namespace {
 
 constexpr size_t kMaxNameCount = 131'072;
-constexpr size_t kMaxSearcherCount = 4;
+constexpr size_t kMaxSearcherCount = 64;
 constexpr size_t kMaxRememberedChangeCount = 4096;
 
 /// The kernel rounds a timeout up to whole ticks, and keeps the entry through the last one.

@@ -1,12 +1,8 @@
 #include "mount/process/credential_cache.h"
 
-#include <algorithm>
+#include <utility>
 
 namespace rangefs::mount {
-
-bool may_be_squashed(const client::Credentials& caller) {
-  return caller.uid == 0 || caller.gid == 0 || std::ranges::count(caller.groups, 0U) != 0;
-}
 
 const ProcessStatus& CredentialCache::get_identity(const Key& key, bool must_read) {
   if (const TimePoint now = BootClock::now(); now >= expiry_time_) {

@@ -14,9 +14,6 @@
 
 namespace rangefs::mount {
 
-/// Whether root squashing at the server would change `caller`.
-[[nodiscard]] bool may_be_squashed(const client::Credentials& caller);
-
 /// A FUSE request carries no supplementary groups, and reading them from /proc costs more than the
 /// request. They are kept for at most one second per thread, uid and gid. A group that the thread
 /// has left since grants nothing, because the kernel has checked the request. Thread-safe.

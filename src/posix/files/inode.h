@@ -52,9 +52,10 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::atomic<bool> has_alias = false;
   /// Only one system call has this node ID, so the kernel may mark it as dead although it exists.
   bool is_disposable = false;
-  /// By the mode and ACL that the kernel was last given. The kernel lets root search any directory,
-  /// but only the server knows whether root is squashed.
+  /// By the newest mode and ACL that the kernel was given.
   std::atomic<bool> is_searchable_by_all = false;
+  /// Of a directory: the kernel can have an entry in it, which a denied LOOKUP would drop.
+  std::atomic<bool> has_reported_entry = false;
   SearchCheckTable search_checks;
   /// The number of entries that have reported several links, and its value from before the latest
   /// refresh under which the file had one. If they differ, the kernel's link count can be 0.

@@ -12,18 +12,19 @@ namespace rangefs::posix {
 /// of the access ACL at each lookup and asks for it again, which this answers. Thread-safe.
 class ReportedAcls {
  public:
-  void record_report(const client::Attributes& attributes, TimePoint now) {
+  /// Returns false, and records nothing, if newer attributes have been reported.
+  bool record_report(const client::Attributes& attributes, TimePoint now) {
     const std::lock_guard lock(mutex_);
     // Replies overtake each other. After the rollback of a store, the change attribute stays lower.
-    if (attributes.change < change_ && now < report_time_ + kMaxReplyDelay) return;
+    if (attributes.change < change_ && now < report_time_ + kMaxReplyDelay) return false;
     change_ = attributes.change;
     report_time_ = now;
-    owner_uid_ = attributes.uid;
     if (access_acl_ != attributes.access_acl) {
       access_acl_ = attributes.access_acl;
       is_kernel_copy_outdated_ = has_kernel_copy_;
     }
     default_acl_ = attributes.default_acl;
+    return true;
   }
   /// Call it for the kernel's request.
   [[nodiscard]] std::string take_access_acl() {
@@ -45,12 +46,6 @@ class ReportedAcls {
     const std::lock_guard lock(mutex_);
     return is_kernel_copy_outdated_;
   }
-  /// The kernel also keeps a copy that one thread fetches while another's GETATTR is pending. It
-  /// checks the owner against the mode alone.
-  [[nodiscard]] bool may_have_used_outdated_copy(uint32_t uid) const {
-    const std::lock_guard lock(mutex_);
-    return is_kernel_copy_outdated_ && uid != owner_uid_;
-  }
 
  private:
   static constexpr Duration kMaxReplyDelay = std::chrono::seconds{2};
@@ -58,7 +53,6 @@ class ReportedAcls {
   mutable std::mutex mutex_;
   uint64_t change_ = 0;
   TimePoint report_time_;
-  uint32_t owner_uid_ = 0;
   std::string access_acl_;
   std::string default_acl_;
   bool has_kernel_copy_ = false;

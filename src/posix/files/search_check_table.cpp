@@ -5,15 +5,14 @@
 namespace rangefs::posix {
 
 void SearchCheckTable::record_private_reply(pid_t thread_id, uint64_t change,
-                                            const FileSecurity& permissions,
                                             ProcessInspector& processes) {
   const std::lock_guard lock(mutex_);
   if (unconfirmed_checks_.size() >= cleanup_count_) {
     absl::erase_if(unconfirmed_checks_,
-                   [&](const auto& check) { return processes.has_thread_exited(check.first); });
+                   [&](pid_t other_id) { return processes.has_thread_exited(other_id); });
     cleanup_count_ = std::max(kMinCleanupCount, 2 * unconfirmed_checks_.size());
   }
-  unconfirmed_checks_[thread_id] = permissions;
+  unconfirmed_checks_.insert(thread_id);
   private_change_ = std::max(private_change_, change);
 }
 
@@ -33,13 +32,6 @@ bool SearchCheckTable::has_passed_check(pid_t thread_id) const {
   const std::lock_guard lock(mutex_);
   // All threads outside the mount's PID namespace have the ID 0.
   return thread_id != 0 && !unconfirmed_checks_.contains(thread_id);
-}
-
-bool SearchCheckTable::has_used_permissions(pid_t thread_id,
-                                            const FileSecurity& permissions) const {
-  const std::lock_guard lock(mutex_);
-  const auto check = unconfirmed_checks_.find(thread_id);
-  return check != unconfirmed_checks_.end() && check->second == permissions;
 }
 
 }  // namespace rangefs::posix
