@@ -173,11 +173,15 @@ class FakeProcessInspector final : public ProcessInspector {
   bool is_requesting_posix_lock(pid_t thread_id) override {
     return posix_locker_ids.contains(thread_id);
   }
-  bool may_use_file(pid_t thread_id, const std::set<ino_t>& inode_numbers) override {
-    return std::ranges::any_of(open_files[thread_id],
-                               [&](ino_t number) { return inode_numbers.contains(number); });
+  std::set<ino_t> find_used_files(pid_t thread_id, const std::set<ino_t>& inode_numbers) override {
+    ++scan_count;
+    std::set<ino_t> used_numbers = inode_numbers;
+    std::erase_if(used_numbers,
+                  [&](ino_t number) { return !open_files[thread_id].contains(number); });
+    return used_numbers;
   }
 
+  size_t scan_count = 0;
   std::set<pid_t> exited_ids;
   std::set<pid_t> posix_locker_ids;
   std::map<pid_t, SystemCall> calls;

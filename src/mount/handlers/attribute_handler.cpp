@@ -147,21 +147,33 @@ void AttributeHandler::reply_file_attributes(InterruptMonitor::Ticket ticket, Th
   if ((inode->open_count == 0 && !needs_permissions) || is_current() ||
       thread.process_id == getpid())
     return reply(false);
-  client_.call_after(kRefreshTimeout, [reply] { reply(false); });
+  start_refresh_timer(inode, [reply] { reply(false); });
   // A link checks its source's permissions under a directory's lock, and uses no size.
   scheduler_.submit_task(
       get_process_queue_id(thread.process_id), [=] { return is_linking(thread.thread_id); },
       [reply](bool is_link) {
         if (is_link) reply(false);
       });
+  // During a truncation, Linux 7.3 gives the program its own copy of the size.
+  const auto refreshed =
+      std::make_shared<CompletionGroup>([reply](int error_number) { reply(error_number == 0); });
   scheduler_.submit_task(
       inode->node_id,
       [=, this, refresh_count = inode->kernel_size.get_refresh_count()] {
         return inode->kernel_size.has_refreshed_after(refresh_count) || is_current() ||
-               coherence_.refresh_file(*inode) ||
+               coherence_.refresh_file(*inode, nullptr, refreshed) ||
                (needs_permissions && kernel_cache_.refresh_size(*inode, thread.thread_id, nullptr));
       },
-      reply);
+      [refreshed](bool is_refreshed) { refreshed->record_error(is_refreshed ? 0 : EIO); });
+}
+
+void AttributeHandler::start_refresh_timer(const std::shared_ptr<Inode>& inode,
+                                           const std::function<void()>& on_timeout) {
+  client_.call_after(kRefreshTimeout, [=, this] {
+    fence_.has_pending_change(inode->node_id) && inode->kernel_size.is_resizing()
+        ? start_refresh_timer(inode, on_timeout)
+        : on_timeout();
+  });
 }
 
 void AttributeHandler::check_search(const std::shared_ptr<Inode>& directory,

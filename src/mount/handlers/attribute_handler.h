@@ -27,6 +27,9 @@ class AttributeHandler {
   void reply_file_attributes(InterruptMonitor::Ticket ticket, Thread thread,
                              const std::shared_ptr<Inode>& inode,
                              const client::Attributes& attributes);
+  /// Does not expire while a truncation or fallocate waits for the server.
+  void start_refresh_timer(const std::shared_ptr<Inode>& inode,
+                           const std::function<void()>& on_timeout);
   /// For a truncation that must change no data. Fails with EINTR unless the file has `size`.
   void confirm_size(Inode& inode, const client::File& file, uint64_t size,
                     const client::Callback<client::Attributes>& callback);

@@ -193,7 +193,7 @@ void OpenHandler::finish_open(const Open& open, client::File file, uint64_t open
     return scheduler_.submit_task(
         inode.node_id,
         [=, this, &inode] {
-          return coherence_.refresh_file(inode, writes_at_offsets ? reply : nullptr);
+          return coherence_.refresh_file(inode, writes_at_offsets ? reply : nullptr, reply);
         },
         [](bool /*is_refreshed*/) {});
   }

@@ -15,7 +15,9 @@ struct PageReadHandler::PageRead {
   bool may_reopen = false;
   /// The change attribute that the file must then still have. A lost lock may have guarded it.
   std::optional<uint64_t> expected_change;
-  client::Callback<size_t> finish;
+  client::File file;
+  InterruptMonitor::Ticket ticket;
+  uint64_t pending_id = 0;  ///< In the file's PendingPageReads.
 };
 
 void PageReadHandler::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
@@ -38,15 +40,28 @@ void PageReadHandler::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t 
       handle.reader && handle.flock_owner_id == 0 && inode.locks.list_owners(handle).empty();
   if (read->may_reopen) inode.mapped_file->reader = handle.reader;
   if (!handle.is_executable) read->expected_change = handle.file.get_node().attributes.change;
-  // The callbacks of the read keep it alive until `finish` returns.
-  read->finish = interrupts_.make_query_callback<size_t>(
-      request, [this, request, &pages = *read](size_t read_size) {
-        reply_pages(request, pages, read_size);
-      });
-  send_page_read(read, handle.file, [=, this](const client::Result<size_t>& read_size) {
+  read->file = handle.file;
+  read->ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+  const uint64_t page_mask = getpagesize() - 1;
+  read->pending_id = inode.mapped_file->pending_reads.add_read(
+      {read->offset, (size + page_mask) & ~page_mask}, interrupts_.get_stop_token(read->ticket));
+  start_read(read);
+}
+
+void PageReadHandler::start_read(const std::shared_ptr<PageRead>& read) {
+  send_page_read(read, read->file, [=, this](const client::Result<size_t>& read_size) {
     const bool is_lost = !read_size && read_size.error().code == client::ErrorCode::kLockLost;
-    is_lost && read->may_reopen ? read_reopened_pages(read) : read->finish(read_size);
+    is_lost && read->may_reopen ? read_reopened_pages(read) : finish_read(read, read_size);
   });
+}
+
+void PageReadHandler::finish_read(const std::shared_ptr<PageRead>& read,
+                                  const client::Result<size_t>& read_size) {
+  if (read->inode->mapped_file->pending_reads.remove_read(read->pending_id) && read_size)
+    return start_read(read);
+  if (!interrupts_.finish_request(read->ticket)) return;
+  if (!read_size) return reply_error(read->ticket.request, read_size.error());
+  reply_pages(read->ticket.request, *read, *read_size);
 }
 
 void PageReadHandler::send_page_read(const std::shared_ptr<PageRead>& read,
@@ -66,17 +81,18 @@ void PageReadHandler::read_reopened_pages(const std::shared_ptr<PageRead>& read)
   const auto check_change = [=, this](const client::Result<size_t>& read_size) {
     if (!read_size && read_size.error().code == client::ErrorCode::kLockLost)
       return read_reopened_pages(read);
-    if (!read_size || !read->expected_change) return read->finish(read_size);
+    if (!read_size || !read->expected_change) return finish_read(read, read_size);
     client_.get_attributes_async(
-        read->inode->handle, {}, [=](const client::Result<client::Attributes>& attributes) {
+        read->inode->handle, {}, [=, this](const client::Result<client::Attributes>& attributes) {
           if (attributes && attributes->change == read->expected_change)
-            return read->finish(read_size);
-          read->finish(tl::make_unexpected(client::Error{.code = client::ErrorCode::kLockLost}));
+            return finish_read(read, read_size);
+          finish_read(read,
+                      tl::make_unexpected(client::Error{.code = client::ErrorCode::kLockLost}));
         });
   };
   reopen_file(read->inode, [=, this](const client::Result<client::File>& file) {
     file ? send_page_read(read, *file, check_change)
-         : read->finish(tl::make_unexpected(file.error()));
+         : finish_read(read, tl::make_unexpected(file.error()));
   });
 }
 

@@ -17,6 +17,9 @@ class PageReadHandler {
 
  private:
   struct PageRead;
+  void start_read(const std::shared_ptr<PageRead>& read);
+  /// Replies, unless the read must be repeated.
+  void finish_read(const std::shared_ptr<PageRead>& read, const client::Result<size_t>& read_size);
   /// First makes sure that the server reports changes of the file.
   static void send_page_read(const std::shared_ptr<PageRead>& read, const client::File& file,
                              const client::Callback<size_t>& callback);

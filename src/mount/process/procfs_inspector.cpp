@@ -69,8 +69,9 @@ bool ProcfsInspector::is_requesting_posix_lock(pid_t thread_id) {
   return mount::is_requesting_posix_lock(thread_id);
 }
 
-bool ProcfsInspector::may_use_file(pid_t thread_id, const std::set<ino_t>& inode_numbers) {
-  return mount::may_use_file(thread_id, inode_numbers);
+std::set<ino_t> ProcfsInspector::find_used_files(pid_t thread_id,
+                                                 const std::set<ino_t>& inode_numbers) {
+  return mount::find_used_files(thread_id, inode_numbers);
 }
 
 }  // namespace rangefs::mount

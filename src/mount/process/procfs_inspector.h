@@ -15,7 +15,7 @@ class ProcfsInspector final : public ProcessInspector {
   TimePoint read_start_time(pid_t thread_id) override;
   SystemCall read_system_call(pid_t thread_id) override;
   bool is_requesting_posix_lock(pid_t thread_id) override;
-  bool may_use_file(pid_t thread_id, const std::set<ino_t>& inode_numbers) override;
+  std::set<ino_t> find_used_files(pid_t thread_id, const std::set<ino_t>& inode_numbers) override;
 };
 
 }  // namespace rangefs::mount

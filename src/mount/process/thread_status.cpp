@@ -394,20 +394,25 @@ std::optional<std::vector<ino_t>> list_shared_mappings(pid_t thread_id) {
   return inode_numbers;
 }
 
-bool may_use_file(pid_t thread_id, const std::set<ino_t>& inode_numbers) {
+std::set<ino_t> find_used_files(pid_t thread_id, const std::set<ino_t>& inode_numbers) {
+  std::set<ino_t> used_numbers;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", thread_id), error), end;
        entry != end; entry.increment(error)) {
     struct statx status {};
-    const bool is_known =
-        statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0;
-    if (is_known ? inode_numbers.contains(status.stx_ino) : errno != ENOENT) return true;
+    if (statx(AT_FDCWD, entry->path().c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0) {
+      if (errno != ENOENT) return inode_numbers;
+    } else if (inode_numbers.contains(status.stx_ino)) {
+      used_numbers.insert(status.stx_ino);
+      if (used_numbers.size() == inode_numbers.size()) return used_numbers;
+    }
   }
   const auto mappings = read_mappings(thread_id);
-  return error || !mappings || mappings->empty() ||
-         std::ranges::any_of(*mappings, [&](const MemoryMapping& mapping) {
-           return inode_numbers.contains(mapping.inode_number);
-         });
+  if (error || !mappings || mappings->empty()) return inode_numbers;
+  for (const MemoryMapping& mapping : *mappings) {
+    if (inode_numbers.contains(mapping.inode_number)) used_numbers.insert(mapping.inode_number);
+  }
+  return used_numbers;
 }
 
 bool refresh_file_size(pid_t thread_id, ino_t inode_number) {

@@ -83,9 +83,10 @@ struct OpenCall {
 /// Can wait for a page fault of that process.
 [[nodiscard]] std::optional<std::vector<ino_t>> list_shared_mappings(pid_t thread_id);
 
-/// False if the thread has neither a descriptor nor a mapping of a file with one of
-/// `inode_numbers`.
-[[nodiscard]] bool may_use_file(pid_t thread_id, const std::set<ino_t>& inode_numbers);
+/// Those of `inode_numbers` of which the thread has a descriptor or a mapping; all if /proc hides
+/// any.
+[[nodiscard]] std::set<ino_t> find_used_files(pid_t thread_id,
+                                              const std::set<ino_t>& inode_numbers);
 
 /// Makes the kernel request the size of the file with `inode_number`, through a descriptor or a
 /// mapping of the thread. Returns true once the kernel has taken it, and false if neither is

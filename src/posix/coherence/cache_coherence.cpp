@@ -17,6 +17,12 @@ constexpr int kMinDeferralCountForLock = 2;
 /// Or at this age: behind many other updates, each deferral takes longer than the one before.
 constexpr Duration kMinUpdateAgeForLock = std::chrono::milliseconds{100};
 constexpr Duration kInodeLockTimeout = std::chrono::seconds{1};
+/// For each replica group. An update that has run for kListTimeout no longer counts.
+constexpr size_t kMaxStartedUpdateCount = 32;
+constexpr Duration kMinMonitorInterval = std::chrono::milliseconds{10};
+constexpr Duration kMaxMonitorInterval = std::chrono::milliseconds{250};
+/// A write-back that delays an update for this long can be waiting for a stopped client.
+constexpr Duration kWriteBackTimeout = std::chrono::seconds{1};
 
 }  // namespace
 
@@ -94,14 +100,27 @@ void CacheCoherence::record_locked_request(Inode& inode, const client::File& fil
   if (inode.kernel_size.has_unfinished_call()) start_refresh(inode);
 }
 
-bool CacheCoherence::refresh_file(Inode& inode, const Completion& barrier_waiter) {
+bool CacheCoherence::refresh_file(Inode& inode, const Completion& barrier_waiter,
+                                  const Completion& size_waiter) {
   std::unique_lock lock(mutex_);
   Group& group = groups_[inode.handle.group_index];
   const auto file = group.files.find(inode.handle.bytes);
   if (file == group.files.end() || inode.is_detached) return false;
   const pid_t opener_id = file->second.opener_id;
   lock.unlock();
-  if (!kernel_cache_.refresh_size(inode, opener_id, nullptr)) return false;
+  bool is_deferred = false;
+  if (!kernel_cache_.refresh_size(inode, opener_id, size_waiter ? &is_deferred : nullptr)) {
+    if (!is_deferred) return false;
+    const UpdatePointer running =
+        update_kernel({.file = {.inode = inode.shared_from_this(), .opener_id = opener_id},
+                       .has_stale_size = true},
+                      nullptr);
+    // A slow update is not merged with another one.
+    mark_update_slow(running);
+    lock.lock();
+    if (!running->is_finished) running->stale_waiters.push_back({size_waiter});
+    return true;
+  }
   start_barrier(inode, barrier_waiter);
   if (inode.kernel_size.may_have_undone_refresh()) start_refresh(inode);
   if (inode.is_mapped && !invalidator_.invalidate_pages(inode.node_id, *inode.mapped_file))
@@ -179,13 +198,11 @@ void CacheCoherence::await_round(Group& group, bool needs_list, const auto& make
 }
 
 void CacheCoherence::revalidate_files(const Grant& grant, StatusCallback callback) {
-  const auto completion =
-      std::make_shared<CompletionGroup>([this, locker_id = grant.locker_id,
-                                         callback = std::move(callback)](int error_number) mutable {
-        await_slow_updates(
-            locker_id, error_number, [this, callback = std::move(callback)](int result) {
-              result == 0 ? store_fence_.call_when_lowered(callback) : callback(result);
-            });
+  const auto completion = std::make_shared<CompletionGroup>(
+      [this, grant, callback = std::move(callback)](int error_number) mutable {
+        await_slow_updates(grant, error_number, [this, callback = std::move(callback)](int result) {
+          result == 0 ? store_fence_.call_when_lowered(callback) : callback(result);
+        });
       });
   std::optional<TimePoint> start_time;
   const auto may_be_inherited = [&](const OpenHandle& other) {
@@ -250,7 +267,8 @@ void CacheCoherence::await_unreachable_group(uint32_t group_index, const Waiter&
       }
     }
     lock.unlock();
-    if (inode_numbers.empty() || !processes_.may_use_file(waiter.locker_id, inode_numbers))
+    if (inode_numbers.empty() ||
+        processes_.find_used_files(waiter.locker_id, inode_numbers).empty())
       return true;
     lock.lock();
     await_round(group, /*needs_list=*/true, [&] { return waiter; });
@@ -421,6 +439,7 @@ void CacheCoherence::apply_list(uint32_t group_index,
   group.listed_serial = changed->serial;
   lock.unlock();
   for (Update& update : updates) {
+    update.has_waiting_writer = changed->has_waiting_writer;
     if (changed->has_waiting_writer) update.timeout = kWriterTimeout;
     const UpdatePointer running = update_kernel(update, completion);
     if (!running || !changed->has_waiting_writer) continue;
@@ -495,11 +514,20 @@ void CacheCoherence::release_writers_during_write_back(uint32_t group_index) {
   for (const UpdatePointer& running : blocked_updates) mark_update_slow(running);
 }
 
-bool CacheCoherence::apply_update(const Update& update, bool* is_deferred) {
+bool CacheCoherence::apply_update(const UpdatePointer& running, bool* is_deferred,
+                                  bool is_lasting) {
+  const Update& update = running->update;
   Inode& inode = *update.file.inode;
   const bool has_size = !update.has_stale_size ||
                         kernel_cache_.refresh_size(inode, update.file.opener_id, is_deferred);
-  if (!has_size) mark_size_stale(inode);
+  if (!has_size) {
+    mark_size_stale(inode);
+  } else if (update.has_stale_size &&
+             (is_lasting || !inode.kernel_size.may_have_undone_refresh())) {
+    record_progress(running, [&] {
+      if (std::exchange(running->is_size_stale, false)) running->are_pages_stale = inode.is_mapped;
+    });
+  }
   // Also after a change of the size alone: the kernel may have zeroed the end of the last page.
   // An invalidation serves all earlier updates, which can arrive faster than it runs.
   if (inode.is_mapped &&
@@ -508,6 +536,7 @@ bool CacheCoherence::apply_update(const Update& update, bool* is_deferred) {
     if (!invalidator_.invalidate_pages(inode.node_id, *inode.mapped_file)) return false;
     inode.mapped_file->last_update_time = start_time;
   }
+  record_progress(running, [&] { running->are_pages_stale = false; });
   return has_size || inode.open_count == 0 || (is_deferred != nullptr && *is_deferred);
 }
 
@@ -544,7 +573,9 @@ void CacheCoherence::finish_update(const UpdatePointer& running, bool is_done) {
   std::unique_lock lock(mutex_);
   running->is_finished = true;
   slow_updates_.erase(running);
-  const std::vector<Completion> released = std::exchange(running->waiters, {});
+  std::vector<Completion> released = std::exchange(running->waiters, {});
+  for (Waiter& waiter : running->stale_waiters) released.push_back(std::move(waiter.completion));
+  running->stale_waiters.clear();
   lock.unlock();
   for (const Completion& waiter : released) waiter->record_error(is_done ? 0 : EIO);
 }
@@ -568,15 +599,50 @@ CacheCoherence::UpdatePointer CacheCoherence::update_kernel(Update update,
                                                             const Completion& completion) {
   if (!update.has_stale_size && !update.has_stale_pages) return nullptr;
   update.creation_time = scheduler_.get_time();
-  auto running = std::make_shared<RunningUpdate>(RunningUpdate{update, {completion}});
-  scheduler_.call_after(update.file.inode->is_mapped ? update.timeout : kListTimeout,
+  const Inode& inode = *update.file.inode;
+  auto running =
+      std::make_shared<RunningUpdate>(RunningUpdate{.update = update,
+                                                    .is_size_stale = update.has_stale_size,
+                                                    .are_pages_stale = inode.is_mapped});
+  if (completion) running->waiters.push_back(completion);
+  scheduler_.call_after(inode.is_mapped ? update.timeout : kListTimeout,
                         [=, this] { mark_update_slow(running); });
-  start_attempt(running, /*deferral_count=*/0, /*is_applied=*/false);
+  if (inode.is_mapped || !completion) {
+    start_attempt(running, /*deferral_count=*/0, /*is_applied=*/false);
+    return running;
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    groups_[inode.handle.group_index].queued_updates.push_back(running);
+  }
+  start_queued_updates(inode.handle.group_index);
   return running;
 }
 
-void CacheCoherence::apply_under_inode_lock(const Update& update,
+void CacheCoherence::start_queued_updates(uint32_t group_index) {
+  std::unique_lock lock(mutex_);
+  Group& group = groups_[group_index];
+  if (group.queued_updates.empty() || group.started_update_count == kMaxStartedUpdateCount) return;
+  const UpdatePointer running = std::move(group.queued_updates.front());
+  group.queued_updates.pop_front();
+  ++group.started_update_count;
+  lock.unlock();
+  const auto start_next = [=, this, &group, has_run = std::make_shared<std::atomic<bool>>()] {
+    if (has_run->exchange(true)) return;
+    std::unique_lock count_lock(mutex_);
+    --group.started_update_count;
+    if (group.queued_updates.empty()) return;
+    count_lock.unlock();
+    // A mount that is stopping calls back at once, which would recurse for each queued update.
+    scheduler_.call_after({}, [=, this] { start_queued_updates(group_index); });
+  };
+  scheduler_.call_after(kListTimeout, start_next);
+  start_attempt(running, /*deferral_count=*/0, /*is_applied=*/false, start_next);
+}
+
+void CacheCoherence::apply_under_inode_lock(const UpdatePointer& running,
                                             const std::function<void()>& unlock) {
+  const Update& update = running->update;
   const auto is_unlocked = std::make_shared<std::atomic<bool>>();
   const auto unlock_once = [unlock, is_unlocked, inode = update.file.inode] {
     if (is_unlocked->exchange(true)) return;
@@ -590,21 +656,24 @@ void CacheCoherence::apply_under_inode_lock(const Update& update,
       [=, this] {
         bool is_deferred = false;
         const TimePoint start_time = scheduler_.get_time();
-        if (!apply_update(update, &is_deferred) || is_deferred || *is_unlocked) return false;
+        if (!apply_update(running, &is_deferred, /*is_lasting=*/false) || is_deferred ||
+            *is_unlocked)
+          return false;
         finish_slow_updates(*update.file.inode, start_time);
+        finish_update(running, /*is_done=*/true);
         return true;
       },
       [unlock_once](bool /*is_done*/) { unlock_once(); });
 }
 
 void CacheCoherence::start_attempt(const UpdatePointer& running, int deferral_count,
-                                   bool is_applied) {
+                                   bool is_applied, const std::function<void()>& on_first_result) {
   const std::shared_ptr<Inode> inode = running->update.file.inode;
   const auto apply = [=, this] {
     if (is_update_finished(running)) return false;  // No waiter is left to receive the failure.
     bool is_deferred = false;
-    const bool is_done =
-        apply_update(running->update, deferral_count < kMaxDeferralCount ? &is_deferred : nullptr);
+    const bool is_done = apply_update(
+        running, deferral_count < kMaxDeferralCount ? &is_deferred : nullptr, is_applied);
     if (running->update.has_stale_size) start_barrier(*inode);
     const std::lock_guard lock(mutex_);
     // A file needs only one deferred update, unless grants may already be waiting for this one.
@@ -617,17 +686,20 @@ void CacheCoherence::start_attempt(const UpdatePointer& running, int deferral_co
     return is_done;
   };
   scheduler_.submit_task(inode->node_id, apply, [=, this](bool is_done) {
+    if (on_first_result) on_first_result();
     const bool may_be_undone = !is_applied && running->update.has_stale_size &&
                                inode->kernel_size.may_have_undone_refresh();
     if (!is_done || !(running->is_deferred || may_be_undone))
       return finish_update(running, is_done);
     mark_update_slow(running);
+    record_progress(running, [&] { running->is_awaiting_inode_lock = true; });
+    start_monitoring(running);
     KernelCache::LockedAction locked_action;
     if (running->is_deferred &&
         (deferral_count >= kMinDeferralCountForLock ||
          scheduler_.get_time() - running->update.creation_time >= kMinUpdateAgeForLock)) {
       locked_action = [=, this](const std::function<void()>& unlock) {
-        apply_under_inode_lock(running->update, unlock);
+        apply_under_inode_lock(running, unlock);
       };
     }
     scheduler_.submit_task(
@@ -637,6 +709,7 @@ void CacheCoherence::start_attempt(const UpdatePointer& running, int deferral_co
                  kernel_cache_.wait_for_inode_lock(*inode, locked_action);
         },
         [=, this](bool has_waited) {
+          record_progress(running, [&] { running->is_awaiting_inode_lock = false; });
           if (!has_waited) inode->kernel_size.record_locked_request();
           start_attempt(running, has_waited ? deferral_count + 1 : kMaxDeferralCount,
                         /*is_applied=*/!running->is_deferred);
@@ -644,23 +717,129 @@ void CacheCoherence::start_attempt(const UpdatePointer& running, int deferral_co
   });
 }
 
-void CacheCoherence::await_slow_updates(pid_t locker_id, int error_number,
+bool CacheCoherence::is_stale_for(const RunningUpdate& running, const Waiter& waiter) {
+  const Inode& inode = *running.update.file.inode;
+  // A drop of the pages must first write them back, and so must a refresh that changes the size.
+  if (write_back_counts_.contains(inode.node_id) &&
+      scheduler_.get_time() - running.update.creation_time >= kWriteBackTimeout) {
+    return false;
+  }
+  // No size can be had, and the pages have an update of their own. See `await_unreachable_group`.
+  if (running.is_size_stale)
+    return !waiter.is_in_other_group || !groups_[inode.handle.group_index].is_unreachable;
+  return running.are_pages_stale;
+}
+
+void CacheCoherence::record_progress(const UpdatePointer& running,
+                                     const std::function<void()>& change) {
+  std::vector<Waiter> released;  // Complete without the mutex.
+  const std::lock_guard lock(mutex_);
+  if (change) change();
+  for (Waiter& waiter : std::exchange(running->stale_waiters, {})) {
+    (is_stale_for(*running, waiter) ? running->stale_waiters : released)
+        .push_back(std::move(waiter));
+  }
+}
+
+void CacheCoherence::start_monitoring(const UpdatePointer& running) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(running->is_monitored, true)) return;
+  }
+  monitor_update(running);
+}
+
+void CacheCoherence::monitor_update(const UpdatePointer& running) {
+  record_progress(running, nullptr);
+  const std::shared_ptr<Inode> inode = running->update.file.inode;
+  const KernelFileSize& size = inode->kernel_size;
+  const Duration age = scheduler_.get_time() - running->update.creation_time;
+  std::unique_lock lock(mutex_);
+  if (running->is_finished || (!running->is_size_stale && !running->are_pages_stale)) return;
+  // A later request shows the end of the calls that could undo a refresh. That request can keep
+  // the inode locked while it waits for a stopped client.
+  const bool needs_refresh = running->is_size_stale && running->is_awaiting_inode_lock &&
+                             !size.is_resizing() &&
+                             (!size.has_unfinished_call() || size.has_unanswered_write()) &&
+                             !std::exchange(running->has_extra_refresh, true);
+  std::optional<uint64_t> read_id;
+  if (!running->is_size_stale && !running->stale_waiters.empty()) {
+    const uint64_t last_id = inode->mapped_file->pending_reads.get_last_read_id();
+    if (running->bypassed_read_id < last_id) running->bypassed_read_id = read_id = last_id;
+  }
+  const bool needs_probe = running->is_size_stale && age >= kListTimeout &&
+                           std::ranges::any_of(running->stale_waiters, &Waiter::is_in_other_group);
+  lock.unlock();
+  if (needs_refresh) {
+    scheduler_.submit_task(
+        inode->node_id,
+        [=, this] {
+          bool is_deferred = false;
+          return !is_update_finished(running) &&
+                 apply_update(running, &is_deferred, /*is_lasting=*/true);
+        },
+        [=, this](bool /*is_done*/) {
+          record_progress(running, [&] { running->has_extra_refresh = false; });
+        });
+  }
+  if (read_id) {
+    scheduler_.submit_task(
+        get_bypass_queue_id(inode->node_id, *read_id),
+        [=, this] {
+          return !is_update_finished(running) &&
+                 invalidator_.invalidate_unlocked_pages(inode->node_id, *inode->mapped_file);
+        },
+        [=, this](bool is_dropped) {
+          if (is_dropped) record_progress(running, [&] { running->are_pages_stale = false; });
+        });
+  }
+  // Only a list that times out shows that the group is unreachable.
+  if (needs_probe) handle_notification(inode->handle.group_index);
+  scheduler_.call_after(std::clamp(age / 2, kMinMonitorInterval, kMaxMonitorInterval),
+                        [=, this] { monitor_update(running); });
+}
+
+void CacheCoherence::await_slow_updates(const Grant& grant, int error_number,
                                         StatusCallback callback) {
   std::unique_lock lock(mutex_);
   const std::vector<UpdatePointer> updates(slow_updates_.begin(), slow_updates_.end());
   lock.unlock();
   if (updates.empty() || error_number != 0) return callback(error_number);
+  const auto completion = std::make_shared<CompletionGroup>(
+      [=, this, locker_id = grant.locker_id, callback = std::move(callback)](int result) {
+        result == 0 ? await_used_files(locker_id, updates, callback) : callback(result);
+      });
+  for (const UpdatePointer& running : updates) {
+    const Waiter waiter{completion, running->update.file.inode->handle.group_index !=
+                                        grant.inode->handle.group_index};
+    lock.lock();
+    const bool is_stale = !running->is_finished && is_stale_for(*running, waiter);
+    if (is_stale) running->stale_waiters.push_back(waiter);
+    lock.unlock();
+    if (is_stale) start_monitoring(running);
+  }
+}
+
+void CacheCoherence::await_used_files(pid_t locker_id, std::vector<UpdatePointer> updates,
+                                      StatusCallback callback) {
+  std::erase_if(updates,
+                [this](const UpdatePointer& running) { return is_update_finished(running); });
+  if (updates.empty()) return callback(0);
   const auto completion = std::make_shared<CompletionGroup>(std::move(callback));
-  const auto record_result = [=](bool is_done) { completion->record_error(is_done ? 0 : EIO); };
-  const auto await_used_files = [=, this] {
+  const auto add_waiters = [=, this] {
+    std::set<ino_t> inode_numbers;
+    for (const UpdatePointer& running : updates)
+      inode_numbers.insert(running->update.file.inode->inode_number);
+    const std::set<ino_t> used_numbers = processes_.find_used_files(locker_id, inode_numbers);
+    const std::lock_guard lock(mutex_);
     for (const UpdatePointer& running : updates) {
-      if (!processes_.may_use_file(locker_id, {running->update.file.inode->inode_number})) continue;
-      const std::lock_guard waiter_lock(mutex_);
-      if (!running->is_finished) running->waiters.push_back(completion);
+      if (!running->is_finished && used_numbers.contains(running->update.file.inode->inode_number))
+        running->waiters.push_back(completion);
     }
     return true;
   };
-  scheduler_.submit_task(get_process_queue_id(locker_id), await_used_files, record_result);
+  scheduler_.submit_task(get_process_queue_id(locker_id), add_waiters,
+                         [=](bool is_done) { completion->record_error(is_done ? 0 : EIO); });
 }
 
 void CacheCoherence::compare_attributes(const OpenFile& file, const Completion& completion) {

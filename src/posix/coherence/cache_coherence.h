@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <deque>
 #include <map>
 #include <mutex>
 
@@ -48,8 +49,10 @@ class CacheCoherence {
 
   /// Gives the kernel the current size and permissions of an open file, and drops its pages. Must
   /// be a task in that file's queue. `barrier_waiter` is kept until the earlier sizes no longer
-  /// count as offsets of appends.
-  bool refresh_file(Inode& inode, const std::shared_ptr<CompletionGroup>& barrier_waiter = nullptr);
+  /// count as offsets of appends. If a truncation or fallocate makes the kernel ignore the size,
+  /// `size_waiter` is kept until the kernel has it.
+  bool refresh_file(Inode& inode, const std::shared_ptr<CompletionGroup>& barrier_waiter = nullptr,
+                    const std::shared_ptr<CompletionGroup>& size_waiter = nullptr);
   /// Whether a grant must wait even though no other client can have held its lock.
   [[nodiscard]] bool has_pending_update();
 
@@ -104,6 +107,7 @@ class CacheCoherence {
     bool has_stale_size = false;
     bool has_stale_pages = false;
     Duration timeout = std::chrono::milliseconds{10};
+    bool has_waiting_writer = false;
     TimePoint creation_time{};  ///< Set when it starts to run.
   };
   /// Guarded by `mutex_`.
@@ -113,6 +117,15 @@ class CacheCoherence {
     std::vector<Completion> waiters;
     bool is_finished = false;
     bool is_deferred = false;  ///< It will be applied again, after a truncation or fallocate.
+    /// What programs can still see. An update can continue after both are false.
+    bool is_size_stale = false;
+    bool are_pages_stale = false;
+    /// Wait only while it is stale, whichever process they belong to.
+    std::vector<Waiter> stale_waiters{};
+    bool is_awaiting_inode_lock = false;
+    bool is_monitored = false;
+    bool has_extra_refresh = false;              ///< One from `monitor_update` is pending.
+    std::optional<uint64_t> bypassed_read_id{};  ///< Of the last drop from `monitor_update`.
   };
   using UpdatePointer = std::shared_ptr<RunningUpdate>;
   /// The open files of one replica group, and its rounds, of which one runs at a time.
@@ -138,6 +151,8 @@ class CacheCoherence {
         awaited_updates;          ///< Of the running round, if a writer waits for it.
     std::vector<Waiter> waiters;  ///< For the running round.
     std::vector<Waiter> next_waiters;
+    std::deque<UpdatePointer> queued_updates;  ///< See `start_queued_updates`.
+    size_t started_update_count = 0;
   };
 
   /// Whether another client can change the file without a recall.
@@ -171,15 +186,19 @@ class CacheCoherence {
   void send_heartbeat(uint32_t group_index, std::optional<TimePoint> deadline);
   void release_writers_during_write_back(uint32_t group_index);
   /// An update waits for its group, and a mapped file's also for its pages in flight, which can
-  /// wait for another client. After a timeout it no longer holds `completion`, and delays only the
-  /// locks of the file's users. Returns null if nothing is stale.
+  /// wait for another client. After a timeout it is slow: it no longer holds `completion`, and
+  /// grants wait for it in `await_slow_updates`. Returns null if nothing is stale.
   UpdatePointer update_kernel(Update update, const Completion& completion);
+  /// Each running update takes two threads, so those of files without pages wait in a queue.
+  void start_queued_updates(uint32_t group_index);
   /// Applies the update, and again after each call that prevents or can undo it.
-  void start_attempt(const UpdatePointer& running, int deferral_count, bool is_applied);
+  void start_attempt(const UpdatePointer& running, int deferral_count, bool is_applied,
+                     const std::function<void()>& on_first_result = nullptr);
   /// A `KernelCache::LockedAction`, during which no truncation or fallocate can begin.
-  void apply_under_inode_lock(const Update& update, const std::function<void()>& unlock);
-  /// A task in the file's queue. `is_deferred` is for `KernelCache::refresh_size`.
-  bool apply_update(const Update& update, bool* is_deferred);
+  void apply_under_inode_lock(const UpdatePointer& running, const std::function<void()>& unlock);
+  /// A task in the file's queue. `is_deferred` is for `KernelCache::refresh_size`. If
+  /// `is_lasting`, no earlier call can undo the refresh.
+  bool apply_update(const UpdatePointer& running, bool* is_deferred, bool is_lasting);
   /// Call after a refresh. Waits for the inode's lock, which ends every append that has an earlier
   /// size as its offset. Until then a write with unknown flags at such a size fails, so `waiter`
   /// and the grants to the file's users wait too, for a bounded time.
@@ -190,7 +209,18 @@ class CacheCoherence {
   /// so it serves all earlier updates, which can arrive faster than each could get that lock.
   void finish_slow_updates(const Inode& inode, TimePoint start_time);
   [[nodiscard]] bool is_update_finished(const UpdatePointer& running);
-  void await_slow_updates(pid_t locker_id, int error_number, StatusCallback callback);
+  /// Any process can rely on a lock, so its grant waits while a slow update is stale. It waits for
+  /// the rest of those updates, and for barriers, only if the locker uses their files.
+  void await_slow_updates(const Grant& grant, int error_number, StatusCallback callback);
+  void await_used_files(pid_t locker_id, std::vector<UpdatePointer> updates,
+                        StatusCallback callback);
+  /// Whether `waiter` must wait for the update. Requires `mutex_`.
+  [[nodiscard]] bool is_stale_for(const RunningUpdate& running, const Waiter& waiter);
+  /// Applies `change` to the update under `mutex_`, and releases those that need no longer wait.
+  void record_progress(const UpdatePointer& running, const std::function<void()>& change);
+  /// Until the update has finished, applies what it can without waiting for blocked calls.
+  void start_monitoring(const UpdatePointer& running);
+  void monitor_update(const UpdatePointer& running);
   /// For a server that reports no changes.
   void compare_attributes(const OpenFile& file, const Completion& completion);
 

@@ -20,4 +20,17 @@ bool PageInvalidator::invalidate_pages(NodeId node_id, MappedFile& file) {
   return true;
 }
 
+bool PageInvalidator::invalidate_unlocked_pages(NodeId node_id, MappedFile& file) {
+  uint64_t offset = 0;
+  for (const client::Range range : file.pending_reads.exclude_reads()) {
+    if (range.offset > offset &&
+        !kernel_cache_.invalidate_range(node_id, static_cast<off_t>(offset),
+                                        static_cast<off_t>(range.offset - offset))) {
+      return false;
+    }
+    offset = std::max(offset, range.offset + range.length);
+  }
+  return kernel_cache_.invalidate_range(node_id, static_cast<off_t>(offset), /*size=*/0);
+}
+
 }  // namespace rangefs::posix

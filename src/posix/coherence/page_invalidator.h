@@ -20,6 +20,9 @@ class PageInvalidator {
 
   /// For a task in the file's queue. Returns true when the pages are gone.
   bool invalidate_pages(NodeId node_id, MappedFile& file);
+  /// Drops the pages that no read has locked, and has those reads repeated. Must be a task in a
+  /// queue from `get_bypass_queue_id`, with the ID of the last read: a later one can block it.
+  bool invalidate_unlocked_pages(NodeId node_id, MappedFile& file);
 
  private:
   Scheduler& scheduler_;

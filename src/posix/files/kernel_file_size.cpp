@@ -143,6 +143,11 @@ bool KernelFileSize::is_resizing() const {
   return is_resizing_;
 }
 
+bool KernelFileSize::has_unanswered_write() const {
+  const std::lock_guard lock(mutex_);
+  return unanswered_write_count_ > 0;
+}
+
 bool KernelFileSize::is_exactly(uint64_t size) const {
   const std::lock_guard lock(mutex_);
   return sizes_.get_min_size() == size && sizes_.get_max_size() == size && !is_refreshing_;

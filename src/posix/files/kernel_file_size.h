@@ -73,6 +73,7 @@ class KernelFileSize {
   [[nodiscard]] bool has_refreshed_after(uint64_t count) const;
   [[nodiscard]] bool is_refreshing() const;
   [[nodiscard]] bool is_resizing() const;
+  [[nodiscard]] bool has_unanswered_write() const;
   [[nodiscard]] bool is_exactly(uint64_t size) const;
   /// Whether the kernel's size can be at least `offset` and below `end_offset`.
   [[nodiscard]] bool may_be_within(uint64_t offset, uint64_t end_offset) const;

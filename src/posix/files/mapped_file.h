@@ -13,6 +13,7 @@
 
 #include "base/time.h"
 #include "posix/files/kernel_file_size.h"
+#include "posix/files/pending_page_reads.h"
 #include "posix/platform/scheduler.h"
 #include "rangefs/client.h"
 
@@ -73,6 +74,7 @@ class MappedFile {
   /// such descriptions after a revocation. Both end at the last close. Request loop only.
   client::Caller reader;
   std::optional<client::File> reopened_file;
+  PendingPageReads pending_reads;
   /// When the CacheCoherence's last complete invalidation began. Tasks in the file's queue only.
   TimePoint last_update_time;
 

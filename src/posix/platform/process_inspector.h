@@ -45,10 +45,10 @@ class ProcessInspector {
   [[nodiscard]] virtual SystemCall read_system_call(pid_t thread_id) = 0;
   /// Whether that call is known to be F_SETLK or F_SETLKW.
   [[nodiscard]] virtual bool is_requesting_posix_lock(pid_t thread_id) = 0;
-  /// False if the thread has neither a descriptor nor a mapping of a file with one of
-  /// `inode_numbers`. Must be a task in the queue from `get_process_queue_id`.
-  [[nodiscard]] virtual bool may_use_file(pid_t thread_id,
-                                          const std::set<ino_t>& inode_numbers) = 0;
+  /// Those of `inode_numbers` of which the thread may have a descriptor or a mapping. Must be a
+  /// task in the queue from `get_process_queue_id`.
+  [[nodiscard]] virtual std::set<ino_t> find_used_files(pid_t thread_id,
+                                                        const std::set<ino_t>& inode_numbers) = 0;
 };
 
 }  // namespace rangefs::posix
