@@ -4,6 +4,13 @@
 #include "mount/handlers/page_read_handler.h"
 
 namespace rangefs::mount {
+namespace {
+
+/// The delay doubles with each attempt, to 16 s in all.
+constexpr Duration kFirstRetryDelay = std::chrono::milliseconds{1};
+constexpr int kMaxRetryCount = 14;
+
+}  // namespace
 
 /// One READ request into the page cache.
 struct PageReadHandler::PageRead {
@@ -18,6 +25,7 @@ struct PageReadHandler::PageRead {
   client::File file;
   InterruptMonitor::Ticket ticket;
   uint64_t pending_id = 0;  ///< In the file's PendingPageReads.
+  int retry_count = 0;
 };
 
 void PageReadHandler::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
@@ -57,6 +65,40 @@ void PageReadHandler::start_read(const std::shared_ptr<PageRead>& read) {
 
 void PageReadHandler::finish_read(const std::shared_ptr<PageRead>& read,
                                   const client::Result<size_t>& read_size) {
+  const bool may_exceed_result =
+      read_size && *read_size < read->size &&
+      read->inode->kernel_size.may_be_within(read->offset + *read_size + 1, UINT64_MAX);
+  may_exceed_result ? confirm_short_read(read, *read_size) : reply_read(read, read_size);
+}
+
+// The kernel fills the rest of the pages with zeros. It also lowers its size to the end of the
+// data, but not if any attributes have arrived during the read.
+void PageReadHandler::confirm_short_read(const std::shared_ptr<PageRead>& read, size_t read_size) {
+  const auto retry = [=, this] {
+    if (read->retry_count == kMaxRetryCount)
+      return reply_read(read,
+                        tl::make_unexpected(client::Error{.code = client::ErrorCode::kTimedOut}));
+    // This task can wait for the read's pages, so nothing waits for it.
+    scheduler_.submit_task(
+        get_size_queue_id(read->inode->node_id, ++last_queue_serial_),
+        [=, this] { return services_.kernel_cache.report_size(*read->inode); },
+        [](bool /*is_reported*/) {});
+    client_.call_after(kFirstRetryDelay * (1 << read->retry_count++),
+                       [=, this] { start_read(read); });
+  };
+  scheduler_.submit_task(
+      get_size_queue_id(read->inode->node_id, ++last_queue_serial_),
+      [=, this] {
+        return services_.kernel_cache.read_cached_size(*read->inode).value_or(0) <=
+               read->offset + read_size;
+      },
+      [=, this](bool is_confirmed) {
+        client_.call_after({}, [=, this] { is_confirmed ? reply_read(read, read_size) : retry(); });
+      });
+}
+
+void PageReadHandler::reply_read(const std::shared_ptr<PageRead>& read,
+                                 const client::Result<size_t>& read_size) {
   if (read->inode->mapped_file->pending_reads.remove_read(read->pending_id) && read_size)
     return start_read(read);
   if (!interrupts_.finish_request(read->ticket)) return;

@@ -18,8 +18,11 @@ class PageReadHandler {
  private:
   struct PageRead;
   void start_read(const std::shared_ptr<PageRead>& read);
-  /// Replies, unless the read must be repeated.
   void finish_read(const std::shared_ptr<PageRead>& read, const client::Result<size_t>& read_size);
+  /// Repeats the read until the kernel's size does not exceed the end of its data.
+  void confirm_short_read(const std::shared_ptr<PageRead>& read, size_t read_size);
+  /// Repeats the read instead if a drop of the file's pages has excluded it.
+  void reply_read(const std::shared_ptr<PageRead>& read, const client::Result<size_t>& read_size);
   /// First makes sure that the server reports changes of the file.
   static void send_page_read(const std::shared_ptr<PageRead>& read, const client::File& file,
                              const client::Callback<size_t>& callback);
@@ -38,6 +41,8 @@ class PageReadHandler {
   PageInvalidator& invalidator_ = services_.invalidator;
   CacheCoherence& coherence_ = services_.coherence;
   InterruptMonitor& interrupts_ = services_.interrupts;
+
+  std::atomic<uint64_t> last_queue_serial_ = 0;
 };
 
 }  // namespace rangefs::mount

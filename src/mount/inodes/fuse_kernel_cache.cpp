@@ -25,6 +25,8 @@ constexpr int kMaxAttemptCount = 100;
 /// A refresh that takes longer may wait for a group that is down. A write-back then costs it an
 /// attempt, instead of delaying an unlock in another group.
 constexpr std::chrono::seconds kMaxRefreshWait{1};
+/// Bounds the kernel's entries for one file.
+constexpr int kReportNameCount = 64;
 /// No OpenHandle has this address.
 constexpr uint64_t kOwnFileHandle = 0;
 
@@ -133,6 +135,26 @@ bool FuseKernelCache::write_back_pages(const Inode& inode) {
     const int result = sync_file_range(descriptor, 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
     syscall(SYS_close, descriptor);
     return result == 0;
+  });
+}
+
+// These two use names of their own: the first lookup of a name blocks all others of that name.
+std::optional<uint64_t> FuseKernelCache::read_cached_size(const Inode& inode) {
+  struct statx cached {};
+  const bool has_size = call_with_path(inode, /*sets_size=*/false, [&](const std::string& path) {
+    {
+      const std::lock_guard lock(mutex_);
+      attempt_by_thread_id_[gettid()].opened_inode = &inode;
+    }
+    return read_cached_status(path + "-cached", cached);
+  });
+  return has_size ? std::optional<uint64_t>{cached.stx_size} : std::nullopt;
+}
+
+bool FuseKernelCache::report_size(const Inode& inode) {
+  return call_with_path(inode, /*sets_size=*/true, [](const std::string& path) {
+    struct statx cached {};
+    return read_cached_status(fmt::format("{}-{}", path, gettid() % kReportNameCount), cached);
   });
 }
 

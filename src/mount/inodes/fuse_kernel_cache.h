@@ -41,6 +41,13 @@ class FuseKernelCache final : public KernelCache {
   /// Causes a REMOVEXATTR request, which the kernel sends under the inode's lock.
   bool wait_for_inode_lock(const Inode& inode, const LockedAction& locked_action) override;
 
+  /// The kernel's copy of the size of an open file. Waits neither for the server nor for a page. No
+  /// value if the mount has been detached. Must be a task in a queue from `get_size_queue_id`.
+  [[nodiscard]] std::optional<uint64_t> read_cached_size(const Inode& inode);
+  /// Gives the kernel the current size once, without waiting for a running refresh. The kernel
+  /// takes it before it waits for the file's locked pages. Must be a task in such a queue too.
+  bool report_size(const Inode& inode);
+
   /// Fails the request, after the `locked_action` of a `wait_for_inode_lock` that has caused it.
   void answer_removexattr(fuse_req_t request);
 

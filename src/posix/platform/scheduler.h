@@ -32,10 +32,15 @@ using QueueId = uint64_t;
   return uint64_t{1} << 63 | node_id;
 }
 
-/// For a task that must not wait for the earlier ones of its file. `serial` selects one of 2,048
-/// such queues.
+/// For a drop of pages that must not wait for the earlier tasks of its file. `serial` selects one
+/// of 2,048 such queues.
 [[nodiscard]] constexpr QueueId get_bypass_queue_id(NodeId node_id, uint64_t serial) {
   return uint64_t{1} << 59 | (serial % 2048) << 48 | node_id;
+}
+
+/// The same for a task that reads or sets the kernel's size while a page read is unanswered.
+[[nodiscard]] constexpr QueueId get_size_queue_id(NodeId node_id, uint64_t serial) {
+  return uint64_t{1} << 60 | get_bypass_queue_id(node_id, serial);
 }
 
 /// The clock, timers, and the threads for work that can block. Thread-safe.
