@@ -97,13 +97,15 @@ void MappingHandler::drop_changed_pages(Inode& inode, client::Range range,
                                         std::function<void()> next) {
   if (!inode.is_mapped) return next();
   inode.mapped_file->clear_failures(range.offset, range.offset + range.length);
-  scheduler_.submit_task(
-      inode.node_id,
-      [this, range, node_id = inode.node_id] {
-        return kernel_cache_.invalidate_range(node_id, static_cast<off_t>(range.offset),
-                                              static_cast<off_t>(range.length));
-      },
-      [next = std::move(next)](bool /*is_invalidated*/) { next(); });
+  const auto invalidate = [this, range, node_id = inode.node_id] {
+    return kernel_cache_.invalidate_range(node_id, static_cast<off_t>(range.offset),
+                                          static_cast<off_t>(range.length));
+  };
+  const auto finish = [next = std::move(next)](bool /*is_invalidated*/) { next(); };
+  kernel_cache_.submit_locked_task(
+      scheduler_, inode, invalidate, finish, [=, this, node_id = inode.node_id] {
+        scheduler_.submit_task(get_bypass_queue_id(node_id, /*serial=*/0), invalidate, finish);
+      });
 }
 
 // The kernel has pinned the buffer's pages and made them dirty. If they belong to a mapping and

@@ -74,15 +74,16 @@ void WriteHandler::finish_write(const WritePointer& write, const client::Result<
   // The end of a write makes the kernel discard the size that it is requesting, so a stream of
   // writes would starve a refresh.
   if (!inode.is_mapped && inode.kernel_size.is_refreshing()) {
-    return scheduler_.submit_task(
-        inode.node_id, [] { return true; }, [reply](bool /*is_done*/) { reply(); });
+    return kernel_cache_.submit_locked_task(
+        scheduler_, inode, [] { return true; }, [reply](bool /*is_done*/) { reply(); }, reply);
   }
   // Until the kernel has the new size, a write-back of the last page zeroes the new bytes in it.
   if (const uint64_t kernel_size = inode.kernel_size.get_latest();
       inode.is_mapped && !inode.read_write_files.is_empty() && *offset + size > kernel_size &&
       kernel_size % getpagesize() != 0) {
     scheduler_.submit_task(
-        inode.node_id, [this, &inode] { return coherence_.refresh_file(inode); },
+        inode.node_id,
+        [this, file = inode.shared_from_this()] { return coherence_.refresh_file(*file); },
         [](bool /*is_refreshed*/) {});
   }
   mapping_handler_.drop_changed_pages(inode, {*offset, size}, reply);
@@ -154,9 +155,11 @@ void WriteHandler::write_with_unknown_flags(const WritePointer& write) {
       return write_at_offset(write, write->offset, /*may_be_append=*/true);
     if (error_number != ERANGE) return finish_write(write, offset, /*may_be_append=*/true);
     // The repeated call has the new size as its offset if it is an append, and otherwise the same.
-    scheduler_.submit_task(
-        write->inode.node_id, [=, this] { return coherence_.refresh_file(write->inode); },
-        [=](bool is_refreshed) { fail_write(write, is_refreshed ? EINTR : EIO); });
+    kernel_cache_.submit_locked_task(
+        scheduler_, write->inode,
+        [this, file = write->inode.shared_from_this()] { return coherence_.refresh_file(*file); },
+        [=](bool is_refreshed) { fail_write(write, is_refreshed ? EINTR : EIO); },
+        [=] { fail_write(write, EINTR); });
   };
   // While the offset is the file's size, an append and a positioned write are the same.
   send_append(interrupts_, write, {.expected_size = write->offset}, finish);

@@ -25,6 +25,8 @@ constexpr int kMaxAttemptCount = 100;
 /// A refresh that takes longer may wait for a group that is down. A write-back then costs it an
 /// attempt, instead of delaying an unlock in another group.
 constexpr std::chrono::seconds kMaxRefreshWait{1};
+/// Without a wait for the root directory's lock, the mount answers all of that path at once.
+constexpr std::chrono::milliseconds kDirectoryLookupTimeout{250};
 /// Bounds the kernel's entries for one file.
 constexpr int kReportNameCount = 64;
 /// No OpenHandle has this address.
@@ -158,6 +160,35 @@ bool FuseKernelCache::report_size(const Inode& inode) {
   });
 }
 
+void FuseKernelCache::submit_locked_task(Scheduler& scheduler, const Inode& inode,
+                                         std::function<bool()> task,
+                                         std::function<void(bool)> callback,
+                                         const std::function<void()>& on_blocked) {
+  const auto has_ended = std::make_shared<std::atomic<bool>>();
+  watch_attempts(inode.handle, has_ended, on_blocked);
+  scheduler.submit_task(inode.node_id, std::move(task),
+                        [has_ended, callback = std::move(callback)](bool result) {
+                          if (!has_ended->exchange(true)) callback(result);
+                        });
+}
+
+void FuseKernelCache::watch_attempts(const client::Handle& file,
+                                     const std::shared_ptr<std::atomic<bool>>& has_ended,
+                                     const std::function<void()>& on_blocked) {
+  client_.call_after(kDirectoryLookupTimeout, [=, this] {
+    if (*has_ended) return;
+    const TimePoint deadline = BootClock::now() - kDirectoryLookupTimeout;
+    std::unique_lock lock(mutex_);
+    const bool is_blocked = std::ranges::any_of(attempt_by_thread_id_, [&](const auto& entry) {
+      const Attempt& attempt = entry.second;
+      return attempt.start_time && *attempt.start_time <= deadline && attempt.handle == file;
+    });
+    lock.unlock();
+    if (!is_blocked) return watch_attempts(file, has_ended, on_blocked);
+    if (!has_ended->exchange(true)) on_blocked();
+  });
+}
+
 bool FuseKernelCache::try_answer_open(fuse_req_t request) {
   if (!find_attempt(fuse_req_ctx(request)->pid)) return false;
   const fuse_file_info info{.direct_io = 1, .keep_cache = 1, .noflush = 1, .fh = kOwnFileHandle};
@@ -246,6 +277,10 @@ bool FuseKernelCache::try_answer_lookup(fuse_req_t request, fuse_ino_t parent) {
                                  .entry_timeout = kDirectoryTimeoutSeconds};
     fuse_reply_entry(request, &entry);
     return true;
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    attempt_by_thread_id_[thread_id].start_time.reset();
   }
   const client::Handle handle = attempt->handle;
   if (const Inode* inode = attempt->opened_inode) {

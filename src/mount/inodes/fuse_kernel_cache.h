@@ -48,6 +48,13 @@ class FuseKernelCache final : public KernelCache {
   /// takes it before it waits for the file's locked pages. Must be a task in such a queue too.
   bool report_size(const Inode& inode);
 
+  /// Submits `task` to the file's queue, for a request whose caller holds the inode's lock. After
+  /// an eviction, a task there waits for the root directory's lock, whose holder can wait for that
+  /// inode. Calls `callback` with the result, or else `on_blocked` once that may have happened.
+  void submit_locked_task(Scheduler& scheduler, const Inode& inode, std::function<bool()> task,
+                          std::function<void(bool)> callback,
+                          const std::function<void()>& on_blocked);
+
   /// Fails the request, after the `locked_action` of a `wait_for_inode_lock` that has caused it.
   void answer_removexattr(fuse_req_t request);
 
@@ -69,11 +76,18 @@ class FuseKernelCache final : public KernelCache {
     bool sets_root_status = false;
     const Inode* opened_inode = nullptr;  ///< If its attributes need not be current.
     LockedAction locked_action{};         ///< In `wait_for_inode_lock`.
+    /// Reset by the LOOKUP in the private directory.
+    std::optional<TimePoint> start_time = BootClock::now();
   };
 
   /// Returns `action(path)` for a private path of `inode`, or false if the mount has no path.
   bool call_with_path(const Inode& inode, bool sets_size,
                       const std::function<bool(const std::string&)>& action);
+  /// Calls `on_blocked` if an attempt for `file` is slow to reach the private directory, unless
+  /// `has_ended` is set first. Sets it then.
+  void watch_attempts(const client::Handle& file,
+                      const std::shared_ptr<std::atomic<bool>>& has_ended,
+                      const std::function<void()>& on_blocked);
   bool look_up_file(Inode& inode, const std::string& path, bool* is_deferred);
   /// No value unless the thread is in `call_with_path`.
   [[nodiscard]] std::optional<Attempt> find_attempt(pid_t thread_id);
