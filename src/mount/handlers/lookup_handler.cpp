@@ -5,6 +5,7 @@
 #include "base/snapshot_directory.h"
 #include "mount/fuse/kernel_channel.h"
 #include "mount/process/call_arguments.h"
+#include "mount/process/system_call.h"
 
 namespace rangefs::mount {
 namespace {
@@ -68,7 +69,7 @@ void LookupHandler::look_up_name(fuse_req_t request, fuse_ino_t parent, const ch
   if (const auto cached = directory_cache_.find_entry(directory, name);
       cached && (directory.is_searchable_by_all ||
                  is_search_checked(directory, credentials_.get_credentials(request)))) {
-    return reply_entry(request, parent, name, *cached);
+    return reply_found_entry(request, directory, name, *cached);
   }
   Lookup lookup{.directory = directory.shared_from_this(),
                 .name = name,
@@ -256,8 +257,60 @@ void LookupHandler::finish_lookup(const Lookup& lookup,
                                   std::string link_target) {
   if (!interrupts_.finish_request(lookup.ticket)) return;
   if (!found) return reply_entry_error(lookup.ticket.request, found.error());
-  reply_entry(lookup.ticket.request, lookup.directory->node_id, lookup.name, *found,
-              std::move(link_target));
+  reply_found_entry(lookup.ticket.request, *lookup.directory, lookup.name, *found,
+                    std::move(link_target));
+}
+
+void LookupHandler::reply_found_entry(fuse_req_t request, Inode& directory, const std::string& name,
+                                      const DirectoryCache::Entry& found, std::string link_target) {
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  const auto previous = last_lookups_.find_other_entry(thread_id, directory, name, found.node);
+  if (previous && is_renaming(thread_id))
+    return reply_rename_entry(request, directory, name, found, *previous);
+  last_lookups_.record_lookup(thread_id, directory, name, found.node);
+  // The call can be a rename. Its repetition finds no source, and other calls do not notice theirs.
+  if (previous && found.node.attributes.type != client::FileType::kDirectory &&
+      found.node.attributes.link_count == 1 &&
+      read_system_call(thread_id).number == SystemCall::kUnknown &&
+      restarted_calls_.may_restart_at({thread_id, directory.node_id, name})) {
+    return static_cast<void>(fuse_reply_err(request, ESTALE));
+  }
+  reply_entry(request, directory.node_id, name, found, std::move(link_target));
+}
+
+// If the target is reported as absent, the kernel sends the RENAME, and the server decides.
+void LookupHandler::reply_rename_entry(fuse_req_t request, Inode& directory,
+                                       const std::string& name, const DirectoryCache::Entry& found,
+                                       const LastLookupTable::Entry& source) {
+  const Thread thread = credentials_.get_thread(request);
+  const client::Caller caller = credentials_.get_credentials(request);
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+  const auto reply = [=, this, parent = directory.shared_from_this()](bool is_moved_source) {
+    if (!interrupts_.finish_request(ticket)) return;
+    // The kernel repeats this LOOKUP if it had an entry, so the source stays the latest one.
+    if (is_moved_source) return reply_entry(request, parent->node_id, name, {});
+    last_lookups_.record_lookup(thread.thread_id, *parent, name, found.node);
+    reply_entry(request, parent->node_id, name, found);
+  };
+  const auto check_source = [=, this](bool is_target) {
+    const std::shared_ptr<Inode> source_directory = source.directory.lock();
+    const client::Attributes& attributes = found.node.attributes;
+    if (!is_target || !source_directory || attributes.link_count == 1 ||
+        attributes.type == client::FileType::kDirectory) {
+      return reply(is_target);
+    }
+    directory_cache_.look_up_entry(*source_directory, source.name, caller,
+                                   [=](const client::Result<DirectoryCache::Entry>& entry) {
+                                     reply(!entry || entry->node.handle != found.node.handle);
+                                   });
+  };
+  client_.call_after(kLinkInspectionTimeout, [reply] { reply(false); });
+  scheduler_.submit_task(
+      get_memory_queue_id(thread.process_id),
+      [=, number = directory.inode_number] {
+        return is_rename_target(thread.thread_id, number, name);
+      },
+      [=, this](bool is_target) { client_.call_after({}, [=] { check_source(is_target); }); });
 }
 
 bool LookupHandler::needs_restart(const RestartedCallTable::Call& call, fuse_ino_t node_id) {

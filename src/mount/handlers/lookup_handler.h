@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "mount/handlers/mount_services.h"
+#include "mount/names/last_lookup_table.h"
 #include "mount/process/thread_status.h"
 
 namespace rangefs::mount {
@@ -58,6 +59,12 @@ class LookupHandler {
   /// `link_target` is empty unless `found` is a symbolic link whose target has just been read.
   void finish_lookup(const Lookup& lookup, const client::Result<DirectoryCache::Entry>& found,
                      std::string link_target = {});
+  /// Replies with `found`, unless it is the source of the caller's rename, which has just moved.
+  void reply_found_entry(fuse_req_t request, Inode& directory, const std::string& name,
+                         const DirectoryCache::Entry& found, std::string link_target = {});
+  /// For a LOOKUP by a renaming thread that has found the same file as the previous one, `source`.
+  void reply_rename_entry(fuse_req_t request, Inode& directory, const std::string& name,
+                          const DirectoryCache::Entry& found, const LastLookupTable::Entry& source);
   /// `may_restart` is false if ESTALE would reach the program.
   void reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
                    const DirectoryCache::Entry& found, std::string link_target = {},
@@ -99,6 +106,7 @@ class LookupHandler {
   ProcessFence& fence_ = services_.fence;
   InterruptMonitor& interrupts_ = services_.interrupts;
 
+  LastLookupTable last_lookups_{services_.processes};
   /// In the order of their deadlines.
   std::deque<std::pair<TimePoint, std::weak_ptr<Lookup>>> watched_lookups_;
   bool is_lookup_timer_set_ = false;

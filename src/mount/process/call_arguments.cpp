@@ -54,6 +54,20 @@ std::vector<size_t> list_changed_path_indexes(const SystemCall& call) {
   }
 }
 
+/// The inode number of the directory with the last name of `path`, which is the call's argument
+/// `index`. The previous argument is its directory descriptor if `has_descriptor`.
+std::optional<ino_t> find_parent_number(pid_t thread_id, const SystemCall& call, size_t index,
+                                        bool has_descriptor, const std::filesystem::path& path) {
+  const int descriptor = has_descriptor ? static_cast<int>(call.arguments[index - 1]) : AT_FDCWD;
+  std::string base = descriptor == AT_FDCWD ? "cwd" : fmt::format("fd/{}", descriptor);
+  if (path.is_absolute()) base = "root";
+  const auto parent = fmt::format("/proc/{}/{}/{}", thread_id, base, path.parent_path().string());
+  struct statx status {};
+  const bool is_found = call_without_descriptors(
+      [&] { return statx(AT_FDCWD, parent.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0; });
+  return is_found ? std::optional<ino_t>{status.stx_ino} : std::nullopt;
+}
+
 bool is_posix_lock(const SystemCall& call) {
   const auto command = static_cast<int>(call.arguments[1]);
   return call.number == SYS_fcntl && (command == F_SETLK || command == F_SETLKW);
@@ -114,16 +128,23 @@ bool is_link_source(pid_t thread_id, ino_t directory_number, const std::string& 
   const auto new_path = read_path(thread_id, call.arguments[has_descriptors ? 3 : 1]);
   if (!new_path.has_filename()) return false;
   if (new_path.filename() != name) return true;
-  const int descriptor = has_descriptors ? static_cast<int>(call.arguments[2]) : AT_FDCWD;
-  std::string base = descriptor == AT_FDCWD ? "cwd" : fmt::format("fd/{}", descriptor);
-  if (new_path.is_absolute()) base = "root";
-  const auto parent =
-      fmt::format("/proc/{}/{}/{}", thread_id, base, new_path.parent_path().string());
-  return call_without_descriptors([&] {
-    struct statx status {};
-    return statx(AT_FDCWD, parent.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) == 0 &&
-           status.stx_ino != directory_number;
-  });
+  return find_parent_number(thread_id, call, 3, has_descriptors, new_path)
+             .value_or(directory_number) != directory_number;
+}
+
+bool is_rename_target(pid_t thread_id, ino_t directory_number, const std::string& name) {
+  if (!is_renaming(thread_id)) return false;
+  const SystemCall call = read_system_call(thread_id);
+  const std::vector<size_t> indexes = list_changed_path_indexes(call);
+  if (indexes.size() != 2) return false;
+  const auto is_entry = [&](size_t index) {
+    std::filesystem::path path = read_path(thread_id, call.arguments[index]);
+    if (!path.has_filename()) path = path.parent_path();
+    return path.filename() == name &&
+           find_parent_number(thread_id, call, index, /*has_descriptor=*/indexes[0] == 1, path) ==
+               directory_number;
+  };
+  return is_entry(indexes[1]) && !is_entry(indexes[0]);
 }
 
 }  // namespace rangefs::mount

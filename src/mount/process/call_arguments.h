@@ -23,5 +23,9 @@ namespace rangefs::mount {
 /// The thread is in a link call. Whether its new name differs from `name` in the directory with
 /// `directory_number`. Accesses the process's memory, and can wait for requests to this mount.
 [[nodiscard]] bool is_link_source(pid_t thread_id, ino_t directory_number, const std::string& name);
+/// Whether the thread is in a rename call whose target, but not its source, is `name` in the
+/// directory with `directory_number`. Has the same costs.
+[[nodiscard]] bool is_rename_target(pid_t thread_id, ino_t directory_number,
+                                    const std::string& name);
 
 }  // namespace rangefs::mount
