@@ -681,7 +681,7 @@ void CacheCoherence::start_attempt(const UpdatePointer& running, int deferral_co
         is_deferred &&
         (slow_updates_.contains(running) ||
          std::none_of(slow_updates_.begin(), slow_updates_.end(), [&](const UpdatePointer& other) {
-           return other->is_deferred && other->update.file.inode == inode;
+           return other->is_deferred && other->is_size_stale && other->update.file.inode == inode;
          }));
     return is_done;
   };
