@@ -158,8 +158,7 @@ void PageReadHandler::reopen_file(const std::shared_ptr<Inode>& inode,
 }
 
 void PageReadHandler::handle_lost_file(const client::Event& event) {
-  for (const std::shared_ptr<Inode>& inode : mapped_inodes_.list_inodes()) {
-    if (inode->handle != event.file) continue;
+  for (const std::shared_ptr<Inode>& inode : mapped_inodes_.find_inodes(event.file)) {
     invalidator_.drop_pages(*inode, nullptr);  // The server no longer reports their changes.
     // The server deletes a removed file that nobody has open. A later page read reports a failure.
     client_.call_after(

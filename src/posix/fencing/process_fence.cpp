@@ -93,6 +93,7 @@ void ProcessFence::add_description(uint64_t file_handle, std::shared_ptr<Inode> 
                                    client::File file) {
   const std::lock_guard lock{mutex_};
   file_handles_by_node_id_[inode->node_id].insert(file_handle);
+  file_handles_by_file_[make_file_key(inode->handle)].insert(file_handle);
   descriptions_[file_handle] = {std::move(inode), std::move(file)};
 }
 
@@ -113,9 +114,13 @@ void ProcessFence::remove_description(uint64_t file_handle) {
   if (!description) return;
   if (fence_.remove_description(file_handle)) schedule_report();
   remove_lockers(description.mapped().lockers.size());
-  const auto file_handles = file_handles_by_node_id_.find(description.mapped().inode->node_id);
-  file_handles->second.erase(file_handle);
-  if (file_handles->second.empty()) file_handles_by_node_id_.erase(file_handles);
+  const auto remove_from = [&](auto& index, const auto& key) {
+    const auto file_handles = index.find(key);
+    file_handles->second.erase(file_handle);
+    if (file_handles->second.empty()) index.erase(file_handles);
+  };
+  remove_from(file_handles_by_node_id_, description.mapped().inode->node_id);
+  remove_from(file_handles_by_file_, make_file_key(description.mapped().inode->handle));
 }
 
 bool ProcessFence::has_lost_description(NodeId node_id) const {
@@ -162,12 +167,13 @@ void ProcessFence::record_lock_request(uint64_t file_handle, const client::File&
 void ProcessFence::handle_lost_file(const client::Event& event) {
   if (event.owner_ids.empty()) return;
   const std::lock_guard lock{mutex_};
-  for (const auto& [file_handle, description] : descriptions_) {
+  const auto file_handles = file_handles_by_file_.find(make_file_key(event.file));
+  if (file_handles == file_handles_by_file_.end()) return;
+  for (const uint64_t file_handle : file_handles->second) {
+    const Description& description = descriptions_.at(file_handle);
     for (const auto& [owner_id, locker] : description.lockers) {
-      if (!std::ranges::binary_search(event.owner_ids, owner_id) || !server_.is_lost(locker.file) ||
-          description.inode->handle != event.file) {
+      if (!std::ranges::binary_search(event.owner_ids, owner_id) || !server_.is_lost(locker.file))
         continue;
-      }
       spdlog::error("process {} has lost a lock on inode {}", locker.process_id,
                     description.inode->inode_number);
       fence_.add_lost_lock(file_handle, owner_id);

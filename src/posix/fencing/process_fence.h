@@ -122,6 +122,7 @@ class ProcessFence {
   std::vector<RevokedProcess> revoked_processes_;
   absl::flat_hash_map<uint64_t, Description> descriptions_;  ///< By file handle.
   absl::flat_hash_map<NodeId, absl::flat_hash_set<uint64_t>> file_handles_by_node_id_;
+  absl::flat_hash_map<FileKey, absl::flat_hash_set<uint64_t>> file_handles_by_file_;
   /// The system calls in which a LOOKUP was pending at a loss.
   absl::flat_hash_map<pid_t, SystemCall> stale_call_by_thread_id_;
   size_t locker_count_ = 0;

@@ -33,13 +33,25 @@ client::File OpenFileList::get_any_file() const {
 void MappedInodeList::set_mapped(Inode& inode, bool is_mapped) {
   const std::lock_guard lock(mutex_);
   if (inode.is_mapped.exchange(is_mapped) == is_mapped) return;
-  if (is_mapped) return inodes_.push_back(inode.shared_from_this());
-  std::erase(inodes_, inode.shared_from_this());
+  const FileKey key = make_file_key(inode.handle);
+  if (is_mapped) return static_cast<void>(inodes_.emplace(key, inode.shared_from_this()));
+  inodes_.erase(std::find_if(inodes_.lower_bound(key), inodes_.end(),
+                             [&](const auto& entry) { return entry.second.get() == &inode; }));
 }
 
 std::vector<std::shared_ptr<Inode>> MappedInodeList::list_inodes() {
+  std::vector<std::shared_ptr<Inode>> inodes;
   const std::lock_guard lock(mutex_);
-  return inodes_;
+  for (const auto& [key, inode] : inodes_) inodes.push_back(inode);
+  return inodes;
+}
+
+std::vector<std::shared_ptr<Inode>> MappedInodeList::find_inodes(const client::Handle& file) {
+  std::vector<std::shared_ptr<Inode>> inodes;
+  const std::lock_guard lock(mutex_);
+  for (auto [entry, end] = inodes_.equal_range(make_file_key(file)); entry != end; ++entry)
+    inodes.push_back(entry->second);
+  return inodes;
 }
 
 }  // namespace rangefs::posix

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -23,6 +24,10 @@
 #include "rangefs/client.h"
 
 namespace rangefs::posix {
+
+/// Identifies a file at the server, which can have several inodes.
+using FileKey = std::pair<uint32_t, std::string>;
+inline FileKey make_file_key(const client::Handle& file) { return {file.group_index, file.bytes}; }
 
 /// Some of the opens of one file. Thread-safe.
 class OpenFileList {
@@ -112,10 +117,11 @@ class MappedInodeList {
   /// Sets `Inode::is_mapped`.
   void set_mapped(Inode& inode, bool is_mapped);
   [[nodiscard]] std::vector<std::shared_ptr<Inode>> list_inodes();
+  [[nodiscard]] std::vector<std::shared_ptr<Inode>> find_inodes(const client::Handle& file);
 
  private:
   std::mutex mutex_;
-  std::vector<std::shared_ptr<Inode>> inodes_;
+  std::multimap<FileKey, std::shared_ptr<Inode>> inodes_;
 };
 
 }  // namespace rangefs::posix
