@@ -38,10 +38,23 @@ bool RestartedCallTable::is_moved_target(const Call& lookup) {
 
 bool RestartedCallTable::remove_call(pid_t thread_id) {
   if (is_empty_) return false;
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   const auto entry = entry_by_thread_id_.extract(thread_id);
   is_empty_ = entry_by_thread_id_.empty();
-  return entry && !entry.mapped().call_hash;
+  lock.unlock();
+  if (!entry || entry.mapped().call_hash) return false;
+  const std::optional<size_t> call_hash = entry.mapped().absent_call_hash;
+  return !call_hash || call_hash == read_call_hash(thread_id);
+}
+
+void RestartedCallTable::record_absence(pid_t thread_id) {
+  const size_t call_hash = read_call_hash(thread_id);
+  const std::lock_guard lock(mutex_);
+  const auto entry = entry_by_thread_id_.find(thread_id);
+  if (entry == entry_by_thread_id_.end()) return;
+  if (entry->second.call_hash) return static_cast<void>(entry_by_thread_id_.erase(entry));
+  entry->second.wait = {};
+  if (!entry->second.absent_call_hash) entry->second.absent_call_hash = call_hash;
 }
 
 bool RestartedCallTable::has_call(const Call& call) {
@@ -54,7 +67,8 @@ bool RestartedCallTable::may_restart_at(const Call& lookup) {
   std::unique_lock lock(mutex_);
   const auto entry = entry_by_thread_id_.find(lookup.thread_id);
   if (entry == entry_by_thread_id_.end()) return true;
-  if (const std::optional<size_t> call_hash = entry->second.call_hash) {
+  if (const auto call_hash =
+          entry->second.call_hash ? entry->second.call_hash : entry->second.absent_call_hash) {
     lock.unlock();
     return call_hash != read_call_hash(lookup.thread_id);
   }

@@ -275,7 +275,26 @@ void LookupHandler::reply_found_entry(fuse_req_t request, Inode& directory, cons
       restarted_calls_.may_restart_at({thread_id, directory.node_id, name})) {
     return static_cast<void>(fuse_reply_err(request, ESTALE));
   }
+  if (found.node.attributes.type == client::FileType::kDirectory &&
+      inodes_.is_move_blocked(found.node.handle, directory.node_id) && !is_renaming(thread_id)) {
+    return reply_blocked_move(request, {thread_id, directory.node_id, name}, found);
+  }
   reply_entry(request, directory.node_id, name, found, std::move(link_target));
+}
+
+void LookupHandler::reply_blocked_move(fuse_req_t request, const RestartedCallTable::Call& call,
+                                       const DirectoryCache::Entry& found) {
+  const pid_t process_id = credentials_.get_thread(request).process_id;
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+  const auto reply = [=, this](bool is_last_attempt) {
+    if (!interrupts_.finish_request(ticket)) return;
+    is_last_attempt ? reply_disposable_entry(request, call, found.node)
+                    : reply_entry(request, call.directory, call.existing_name, found);
+  };
+  scheduler_.submit_task(
+      get_memory_queue_id(process_id),
+      [call] { return is_changing_entry(call.thread_id, call.existing_name); },
+      [=, this](bool is_changed) { client_.call_after({}, [=] { reply(is_changed); }); });
 }
 
 // If the target is reported as absent, the kernel sends the RENAME, and the server decides.
@@ -399,12 +418,17 @@ bool LookupHandler::try_reply_disposable_target(fuse_req_t request,
   if (!restarted_calls_.is_moved_target(call)) return false;
   const auto known = inodes_.find_directory(call.directory, call.existing_name);
   if ((known && !known->is_disposable) || !is_renaming(call.thread_id)) return false;
+  reply_disposable_entry(request, call, directory);
+  return true;
+}
+
+void LookupHandler::reply_disposable_entry(fuse_req_t request, const RestartedCallTable::Call& call,
+                                           const client::Node& directory) {
   Inode& inode = inodes_.add_disposable_reference(directory);
   inodes_.set_location(inode, call.directory, call.existing_name);
   const fuse_entry_param entry{.ino = inode.node_id,
                                .attr = make_stat(inode, directory.attributes)};
   fuse_reply_entry(request, &entry);
-  return true;
 }
 
 void LookupHandler::defer_entry(fuse_req_t request, fuse_ino_t parent, const std::string& name,
@@ -501,7 +525,7 @@ void LookupHandler::reply_entry(fuse_req_t request, fuse_ino_t parent, std::stri
   if (node.handle.bytes.empty()) {
     // The restarted call ends with ENOENT, unless this can be the target of a rename.
     if (restarted_calls_.has_call(call) && !is_renaming(thread_id)) {
-      restarted_calls_.remove_call(thread_id);
+      restarted_calls_.record_absence(thread_id);
     }
   } else {
     entry = make_entry(parent, name, node);

@@ -78,6 +78,12 @@ class LookupHandler {
   /// For a LOOKUP that has found `directory`. Returns whether it has replied.
   bool try_reply_disposable_target(fuse_req_t request, const RestartedCallTable::Call& call,
                                    const client::Node& directory);
+  void reply_disposable_entry(fuse_req_t request, const RestartedCallTable::Call& call,
+                              const client::Node& directory);
+  /// For a directory whose entry the kernel is unlikely to be able to move. A call that changes
+  /// this name would not be repeated after that, so it gets a disposable inode.
+  void reply_blocked_move(fuse_req_t request, const RestartedCallTable::Call& call,
+                          const DirectoryCache::Entry& found);
   /// For a LOOKUP that may have overtaken a FORGET. See `InodeTable::replace_directory`.
   void defer_entry(fuse_req_t request, fuse_ino_t parent, const std::string& name,
                    const DirectoryCache::Entry& found);

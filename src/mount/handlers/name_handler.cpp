@@ -283,6 +283,7 @@ void NameHandler::rename_entry(fuse_req_t request, fuse_ino_t source_parent,
       [=, this,
        removal =
            services_.link_removals.begin_removal(target_parent, target, fuse_req_ctx(request)->pid),
+       rename = source_parent != target_parent ? inodes_.begin_rename() : nullptr,
        moved = inodes_.find_directory(source_parent, source)](const client::Result<void>& result) {
         if (replaced && has_directory_moved(result)) {
           return reply_moved_target(request, client_, replaced->handle, modify_time, caller);

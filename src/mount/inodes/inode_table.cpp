@@ -20,6 +20,9 @@ constexpr int kVolumeIndexShift = 48;
 constexpr double kLookupTimeoutSeconds = 0.001;
 /// From a reply to the time at which its thread runs and the kernel takes the attributes.
 constexpr std::chrono::seconds kMaxReplyDelay{1};
+constexpr size_t kMaxRepeatedCallCount = 256;
+/// A rename's lookups hold the kernel's rename lock too, but only an earlier RENAME predicts them.
+constexpr std::chrono::seconds kRenamePredictionInterval{1};
 /// Programs size their I/O by st_blksize, and each call is a round trip.
 constexpr blksize_t kPreferredIoSize = 128 * 1024;
 
@@ -28,6 +31,16 @@ bool is_ancestor(const Inode& ancestor, std::shared_ptr<Inode> directory) {
   absl::flat_hash_set<const Inode*> visited;
   while (directory && visited.insert(directory.get()).second) directory = directory->parent.lock();
   return visited.contains(&ancestor);
+}
+
+/// Whether `directory` or one above it has the filehandle `ancestor`.
+bool has_ancestor(std::shared_ptr<Inode> directory, const client::Handle& ancestor) {
+  absl::flat_hash_set<const Inode*> visited;
+  for (; directory && visited.insert(directory.get()).second;
+       directory = directory->parent.lock()) {
+    if (directory->handle == ancestor) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -161,12 +174,42 @@ InodeTable::MoveAttempt InodeTable::record_move_attempt(const client::Handle& di
   if (is_ancestor(inode, get_inode(parent).shared_from_this())) return MoveAttempt::kCycle;
   const size_t call_hash = read_call_hash(thread_id);
   const auto previous = inode.moving_calls->extract(thread_id);
-  if (previous && previous.mapped() == call_hash) return MoveAttempt::kLast;
+  if (previous && previous.mapped() == call_hash) {
+    if (repeated_calls_.size() == kMaxRepeatedCallCount) repeated_calls_.pop_front();
+    repeated_calls_.push_back({thread_id, call_hash, inode.handle});
+    return MoveAttempt::kLast;
+  }
+  // A directory further up the path has used the call's one repetition.
+  const auto is_same_path = [&](const RepeatedCall& call) {
+    return call.thread_id == thread_id && call.call_hash == call_hash &&
+           has_ancestor(get_inode(parent).shared_from_this(), call.directory);
+  };
+  if (inode.location.first != parent && std::ranges::any_of(repeated_calls_, is_same_path))
+    return MoveAttempt::kLast;
   // If the kernel has another directory there, this LOOKUP only invalidates that entry.
   const auto occupant = directory_by_location_.find(std::pair{parent, name});
   if (occupant == directory_by_location_.end() || occupant->second == &inode)
     inode.moving_calls->emplace(thread_id, call_hash);
   return MoveAttempt::kFirst;
+}
+
+std::shared_ptr<void> InodeTable::begin_rename() {
+  ++renames_->pending_count;
+  return {nullptr, [renames = renames_](void* /*pointer*/) {
+            renames->last_end_time = BootClock::now();
+            --renames->pending_count;
+          }};
+}
+
+bool InodeTable::is_move_blocked(const client::Handle& directory, fuse_ino_t parent) {
+  if (renames_->pending_count == 0 &&
+      renames_->last_end_time.load() + kRenamePredictionInterval < BootClock::get_recent_time()) {
+    return false;
+  }
+  const std::lock_guard lock(mutex_);
+  const auto entry = inodes_.find(make_file_key(directory));
+  return entry != inodes_.end() && entry->second.get() != root_ &&
+         entry->second->location.first != parent;
 }
 
 bool InodeTable::is_moving(const Inode& directory) {

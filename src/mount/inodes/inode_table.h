@@ -5,6 +5,7 @@
 #include <fuse_lowlevel.h>
 
 #include <atomic>
+#include <deque>
 #include <mutex>
 
 #include "base/time.h"
@@ -54,6 +55,11 @@ class InodeTable {
   /// LOOKUP of one system call is the last attempt: a successful move need not cause a GETATTR.
   [[nodiscard]] MoveAttempt record_move_attempt(const client::Handle& directory, fuse_ino_t parent,
                                                 const std::string& name, pid_t thread_id);
+  /// For a RENAME between two directories. Keep the result until the reply.
+  [[nodiscard]] std::shared_ptr<void> begin_rename();
+  /// Whether the kernel has `directory` in another parent, and a rename is likely to prevent its
+  /// move.
+  [[nodiscard]] bool is_move_blocked(const client::Handle& directory, fuse_ino_t parent);
   /// Whether `confirm_move` has yet to be called.
   [[nodiscard]] bool is_moving(const Inode& directory);
   /// For a GETATTR, which shows that the thread's path has reached `directory`.
@@ -82,6 +88,17 @@ class InodeTable {
   [[nodiscard]] ino_t get_inode_number(const client::Attributes& attributes);
 
  private:
+  /// A system call that the kernel has repeated because it could not move `directory`.
+  struct RepeatedCall {
+    pid_t thread_id = 0;
+    size_t call_hash = 0;
+    client::Handle directory;
+  };
+  struct RenameActivity {
+    std::atomic<size_t> pending_count = 0;
+    std::atomic<TimePoint> last_end_time = TimePoint::min();
+  };
+
   /// Requires `mutex_`.
   std::shared_ptr<Inode> make_inode(const client::Node& node);
   /// Requires `mutex_`. Returns null if the kernel does not know `directory`.
@@ -95,6 +112,8 @@ class InodeTable {
   /// Those of them that have an unconfirmed replacement.
   decltype(inodes_) replaced_directories_;
   absl::flat_hash_map<std::pair<fuse_ino_t, std::string>, Inode*> directory_by_location_;
+  std::deque<RepeatedCall> repeated_calls_;  ///< The latest ones.
+  const std::shared_ptr<RenameActivity> renames_ = std::make_shared<RenameActivity>();
 
   absl::flat_hash_map<uint64_t, uint64_t> index_by_volume_id_;
   Inode* root_ = nullptr;
