@@ -256,7 +256,10 @@ void LookupHandler::finish_lookup(const Lookup& lookup,
                                   const client::Result<DirectoryCache::Entry>& found,
                                   std::string link_target) {
   if (!interrupts_.finish_request(lookup.ticket)) return;
-  if (!found) return reply_entry_error(lookup.ticket.request, found.error());
+  // A removed directory was empty, but not one of a deleted snapshot.
+  const bool is_in_snapshot = (*lookup.directory->directory_id & kSnapshotFileIdFlag) != 0;
+  if (!found)
+    return (is_in_snapshot ? reply_error : reply_entry_error)(lookup.ticket.request, found.error());
   reply_found_entry(lookup.ticket.request, *lookup.directory, lookup.name, *found,
                     std::move(link_target));
 }
