@@ -308,11 +308,15 @@ ino_t InodeTable::make_inode_number(const client::Attributes& attributes) {
   return attributes.file_id ^ volume_index << kVolumeIndexShift;
 }
 
+void record_acls(Inode& inode, const client::Attributes& attributes) {
+  if (inode.acls.record_report(attributes, BootClock::get_recent_time()) && inode.directory_id)
+    inode.is_searchable_by_all = is_searchable_by_all(get_security(attributes));
+}
+
 struct stat make_stat(Inode& inode, const client::Attributes& attributes) {
   inode.kernel_size.record_report(attributes.size);
   inode.kernel_permissions.record_report(attributes);
-  if (inode.acls.record_report(attributes, BootClock::get_recent_time()) && inode.directory_id)
-    inode.is_searchable_by_all = is_searchable_by_all(get_security(attributes));
+  record_acls(inode, attributes);
   // A stale root can mean that the server has another store, which must not look empty.
   if (inode.node_id != FUSE_ROOT_ID) inode.last_attributes.record_report(attributes);
   return convert_attributes(inode, attributes);

@@ -119,6 +119,8 @@ class InodeTable {
   Inode* root_ = nullptr;
 };
 
+/// Updates `Inode::acls` and `is_searchable_by_all`, unless they are from newer attributes.
+void record_acls(Inode& inode, const client::Attributes& attributes);
 /// Converts `attributes` for a reply, and records the size that it reports.
 [[nodiscard]] struct stat make_stat(Inode& inode, const client::Attributes& attributes);
 /// The same, but an open file keeps the kernel's size: that of a late reply would discard stores.

@@ -376,6 +376,16 @@ bool may_be_linking(pid_t thread_id) {
   return number == SystemCall::kUnknown || is_link(number);
 }
 
+bool may_read_extended_attributes(pid_t thread_id) {
+  constexpr int kGetxattrat = 464;  // Linux 6.13, on all architectures.
+  constexpr int kListxattrat = 465;
+  const SystemCall call = read_system_call(thread_id);
+  constexpr std::array<int, 9> kNumbers{SystemCall::kUnknown, SYS_getxattr,  SYS_lgetxattr,
+                                        SYS_fgetxattr,        SYS_listxattr, SYS_llistxattr,
+                                        SYS_flistxattr,       kGetxattrat,   kListxattrat};
+  return call.is_32_bit || std::ranges::count(kNumbers, call.number) > 0;
+}
+
 bool is_changing_name(pid_t thread_id) {
   const int number = read_system_call(thread_id).number;
 #ifdef SYS_unlink

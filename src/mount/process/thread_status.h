@@ -70,6 +70,8 @@ struct OpenCall {
 [[nodiscard]] bool is_truncating(pid_t thread_id);
 /// Like `is_linking`, but also true if this process may not trace the thread.
 [[nodiscard]] bool may_be_linking(pid_t thread_id);
+/// The same for the getxattr and listxattr calls.
+[[nodiscard]] bool may_read_extended_attributes(pid_t thread_id);
 /// Like `is_renaming`, for a rename, link or unlink call.
 [[nodiscard]] bool is_changing_name(pid_t thread_id);
 

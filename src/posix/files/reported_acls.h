@@ -33,6 +33,10 @@ class ReportedAcls {
     is_kernel_copy_outdated_ = false;
     return access_acl_;
   }
+  [[nodiscard]] std::string get_access_acl() const {
+    const std::lock_guard lock(mutex_);
+    return access_acl_;
+  }
   [[nodiscard]] std::string get_default_acl() const {
     const std::lock_guard lock(mutex_);
     return default_acl_;
