@@ -51,7 +51,7 @@ TEST_F(GroupConfigTest, NamesTheInvalidKey) {
       {"[etcd]", "primary_lease_milliseconds = 5\n[etcd]", "primary_lease_milliseconds must be"},
       {"[etcd]", "standby_timeout_milliseconds = 900\n[etcd]", "must be at most half"},
       {"[etcd]", "[etcd", "group.toml:10:"},
-      {"[etcd]", "commit = 'most'\n[etcd]", R"(commit must be "majority" or "all")"},
+      {"[etcd]", "commit = 'most'\n[etcd]", R"(commit must be "all" or "majority")"},
       {"http://192.0.2.1", "192.0.2.1", "etcd.endpoints has \"192.0.2.1:2379\""},
       {"\"b\"", "\"a\"", "member[1].name repeats \"a\""},
       {"2.3:2050", "2.1:2050", "member[2].address repeats that of a"},

@@ -19,7 +19,7 @@ struct GroupTiming {
   }
 
   /// How long a standby refrains from becoming primary after a heartbeat from the primary.
-  Duration lease = get_default_lease(/*commits_on_all=*/false);
+  Duration lease = get_default_lease(/*commits_on_all=*/true);
   /// A standby that is silent or lags for this long leaves the in-sync set.
   Duration standby_timeout = std::chrono::milliseconds{400};
   /// A primary whose own disk makes no progress for this long hands over. It does so after the
@@ -45,10 +45,10 @@ struct GroupMemberOptions {
   /// A member can follow a primary of its own or of a lower version. See `may_serve`.
   uint32_t protocol_version = 1;
   GroupTiming timing;
-  /// As primary, commit on all voters, not on a majority, so that one voter can take over. It is
-  /// off because the slowest voter delays every commit. Turn it on to survive the loss of all disks
-  /// but one. See journal/design/replication/commit-on-a-majority.md.
-  bool commits_on_all = false;
+  /// As primary, commit on all voters, so that any one of them has every acknowledged write. A
+  /// majority hides a paused standby from writers, but survives the loss of fewer disks. Select it
+  /// only if those waits matter more. See journal/design/replication/commit-on-all-by-default.md.
+  bool commits_on_all = true;
   Duration previous_lease{};  ///< The longest that an earlier process may still have outstanding.
 };
 

@@ -171,10 +171,10 @@ GroupConfig parse_group(const toml::table& root, const std::filesystem::path& di
                      .root_group = table.get_name("root_group", table.get_name()),
                      .secret = read_secret(table, directory),
                      .etcd = parse_etcd(root, directory)};
-  const std::string commit_rule = table.get_string("commit", "majority");
+  const std::string commit_rule = table.get_string("commit", "all");
   config.commits_on_all = commit_rule == "all";
   if (!config.commits_on_all && commit_rule != "majority") {
-    table.reject("commit", R"(must be "majority" or "all")");
+    table.reject("commit", R"(must be "all" or "majority")");
   }
   GroupTiming& timing = config.timing;
   timing.lease = table.get_milliseconds("primary_lease_milliseconds",

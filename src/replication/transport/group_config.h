@@ -27,7 +27,7 @@ struct GroupConfig {
   std::vector<std::string> referral_addresses;
   std::string secret;  ///< The contents of `secret_file`, without surrounding white space.
   GroupTiming timing;
-  bool commits_on_all = false;  ///< See GroupMemberOptions.
+  bool commits_on_all = true;  ///< See GroupMemberOptions.
   EtcdOptions etcd;
   std::vector<MemberConfig> members;
 

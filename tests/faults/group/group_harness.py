@@ -2,6 +2,9 @@
 
 The working directory is a product checkout. The caller provides private network and mount
 namespaces. Each member has its own group ID, by which nftables rules identify its connections.
+
+A group has its program's default commit rule, unless a script gets --commit-majority or
+--commit-all. The default of 0.5.0 is a majority.
 """
 
 import contextlib
@@ -28,7 +31,7 @@ PREVIOUS_PROGRAM = common.get_program("0.4.0")
 ETCD_ADDRESS = "127.0.1.100"
 ETCD_URL = f"http://{ETCD_ADDRESS}:2379"
 BASE_GROUP_ID = 61000
-COMMITS_ON_ALL = "--commit-all" in sys.argv
+COMMITS_ON_MAJORITY = "--commit-majority" in sys.argv
 RECORD_SIZE = 4096
 STATE_KEY = "/rangefs/groups/main"
 FIXTURE_DIRECTORY = pathlib.Path(__file__).resolve().with_name("fixtures")
@@ -121,7 +124,9 @@ class Group(common.Workspace):
     def write_config(self, members):
         self.members = list(members)
         lines = ["name = 'main'", "secret_file = 'group.key'", *self.group_settings]
-        if COMMITS_ON_ALL:
+        if COMMITS_ON_MAJORITY:
+            lines.append("commit = 'majority'")
+        elif "--commit-all" in sys.argv:
             lines.append("commit = 'all'")
         lines.append(f"etcd.endpoints = ['{ETCD_URL}']")
         for name in self.members:

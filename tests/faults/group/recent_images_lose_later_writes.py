@@ -4,14 +4,14 @@
 The images are taken while the group is idle, and are restored as new directories. With --overwrite
 they are copied over the existing files. With --block-level only the files that differ get their old
 contents, in place, as after a rollback of the device. --control gives only a its image.
-Without --commit-all, a write need not be on c, so the power fails only once it is.
+With --commit-majority, a write need not be on c, so the power fails only once it is.
 """
 
 import filecmp
 import subprocess
 import sys
 
-from group_harness import COMMITS_ON_ALL, IS_CONTROL, poll_until, run_scenario, wait_until
+from group_harness import COMMITS_ON_MAJORITY, IS_CONTROL, poll_until, run_scenario, wait_until
 
 
 def write_ledger(group, data):
@@ -47,7 +47,7 @@ def run_test(group):
     for name in "ab":
         wait_until(lambda: create_image(group, name), f"an image of {name}")
     write_ledger(group, b"new")
-    if not COMMITS_ON_ALL:
+    if COMMITS_ON_MAJORITY:
         wait_until(lambda: group.get_member_status("a", "c")["lag_milliseconds"] == 0, "c")
     group.kill_processes("abc")
     for name in "a" if IS_CONTROL else "ab":
