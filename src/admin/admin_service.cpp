@@ -74,6 +74,7 @@ class AdminService::Implementation : public ServerObserver {
   }
 
   [[nodiscard]] bool has_backlog() const override { return audit_log.has_backlog(); }
+  [[nodiscard]] bool is_out_of_space() const override { return audit_log.is_out_of_space(); }
 
   void record_overdue_recall(const DelegationReport& delegation) override {
     audit_log.append_event("overdue_recall",

@@ -6,6 +6,7 @@
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <fstream>
 #include <system_error>
@@ -21,6 +22,8 @@ constexpr int kAuditFormatVersion = 1;
 constexpr std::chrono::seconds kSyncInterval{1};
 /// For the other events among and after the recovered records. Past this, a record may be repeated.
 constexpr size_t kRecoveryMarginSize = size_t{4} << 20;
+/// On a full disk, the rows of further records are erased, because checkpoints must hold each row.
+constexpr size_t kMaxUnwrittenSize = size_t{1} << 20;
 
 /// Returns up to `max_size` bytes from the end of the file, after writing them again: a failed sync
 /// leaves its pages clean in the cache, so no later sync would write them. Empty after an error.
@@ -60,11 +63,27 @@ bool is_same_file(const UniqueFd& first, const UniqueFd& second) {
          first_status.st_ino == second_status.st_ino;
 }
 
-/// On failure the file keeps its length, so that it never ends in a partial line.
+/// Whether `directory` has another file system than `file`, or one with `byte_count` bytes free.
+bool has_free_space(const UniqueFd& file, const std::filesystem::path& directory,
+                    uint64_t byte_count) {
+  struct stat file_status {};
+  struct stat directory_status {};
+  struct statvfs space {};
+  return fstat(file.get(), &file_status) != 0 || stat(directory.c_str(), &directory_status) != 0 ||
+         file_status.st_dev != directory_status.st_dev || fstatvfs(file.get(), &space) != 0 ||
+         space.f_bavail * space.f_frsize >= byte_count;
+}
+
+/// Leaves `min_free_bytes` free in the file system of the file's directory. On failure the file
+/// keeps its length, so that it never ends in a partial line.
 tl::expected<UniqueFd, std::error_code> append_text(const std::filesystem::path& path,
-                                                    std::string_view text) {
+                                                    std::string_view text,
+                                                    uint64_t min_free_bytes) {
   UniqueFd file{open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600)};
   if (!file) return tl::make_unexpected(std::error_code{errno, std::generic_category()});
+  if (!has_free_space(file, path.parent_path(), min_free_bytes + text.size())) {
+    return tl::make_unexpected(std::make_error_code(std::errc::no_space_on_device));
+  }
   const off_t previous_size = lseek(file.get(), 0, SEEK_END);
   while (!text.empty()) {
     const ssize_t written_size = write(file.get(), text.data(), text.size());
@@ -144,13 +163,15 @@ void AuditLog::write_events(const std::stop_token& stop_token) {
   UnsyncedFile unsynced;
   auto next_sync_time = std::chrono::steady_clock::now();
   std::unique_lock lock{mutex_};
-  while (unsynced.file || queue_changed_.wait(lock, stop_token, has_events)) {
-    queue_changed_.wait_until(lock, stop_token, next_sync_time, has_events);
+  while (unsynced.file || (!unwritten_lines_.empty() && !stop_token.stop_requested()) ||
+         queue_changed_.wait(lock, stop_token, has_events)) {
+    queue_changed_.wait_until(lock, stop_token, unsynced.file ? next_sync_time : next_retry_time_,
+                              has_events);
     const auto entries = std::exchange(queue_, {});
     has_backlog_ = false;
     is_writing_ = true;
     lock.unlock();
-    if (!entries.empty()) append_batch(entries, unsynced);
+    append_batch(entries, unsynced);
     if (unsynced.file &&
         (stop_token.stop_requested() || std::chrono::steady_clock::now() >= next_sync_time)) {
       sync_file(std::exchange(unsynced, {}));
@@ -165,21 +186,61 @@ void AuditLog::write_events(const std::stop_token& stop_token) {
 
 void AuditLog::append_batch(const std::vector<Entry>& entries, UnsyncedFile& unsynced) {
   std::string text;
-  for (const Entry& entry : entries) text += format_entry(entry);
-  auto file = append_text(path_, text);
+  for (const Entry& entry : entries) {
+    text += format_entry(entry);
+    // A new server instance has recovered its row.
+    const auto* record = std::get_if<AuditRecord>(&entry);
+    if (const auto line = unwritten_lines_.extract(record != nullptr ? record->id : 0)) {
+      unwritten_size_ -= line.mapped().size();
+    }
+  }
+  const auto now = std::chrono::steady_clock::now();
+  const bool is_retry = !unwritten_lines_.empty() && now >= next_retry_time_;
+  if (entries.empty() && !is_retry) return;
+  std::string earlier_text;
+  if (is_retry) {
+    next_retry_time_ = now + kSyncInterval;
+    for (const auto& [id, line] : unwritten_lines_) earlier_text += line;
+  }
+  const auto attached = slot_.get_server();
+  auto file = append_text(path_, earlier_text + text,
+                          attached ? attached->store.get_space_usage().min_unallocated_bytes : 0);
   if (!file) {
+    retain_records(entries, file.error());
     lost_event_count_ += entries.size();
+    if (entries.empty()) return;
     return spdlog::error("cannot append to the audit log {}: {}; the events are:\n{}",
                          path_.native(), file.error().message(), text);
   }
   // The previous file may have been rotated.
   if (unsynced.file && !is_same_file(unsynced.file, *file)) sync_file(std::exchange(unsynced, {}));
   unsynced.file = std::move(*file);
+  if (is_retry) {
+    for (const auto& [id, line] : std::exchange(unwritten_lines_, {}))
+      unsynced.record_ids.push_back(id);
+    unwritten_size_ = 0;
+  }
+  if (unwritten_lines_.empty()) is_out_of_space_ = false;
   for (const Entry& entry : entries) {
     if (const auto* record = std::get_if<AuditRecord>(&entry)) {
       unsynced.record_ids.push_back(record->id);
     }
   }
+}
+
+void AuditLog::retain_records(const std::vector<Entry>& entries, std::error_code error) {
+  const bool lacks_space = error == std::errc::no_space_on_device;
+  for (const Entry& entry : entries) {
+    const auto* record = std::get_if<AuditRecord>(&entry);
+    if (record == nullptr) continue;
+    if (lacks_space && unwritten_size_ >= kMaxUnwrittenSize) {
+      synced_record_ids_.push_back(record->id);
+    } else {
+      unwritten_lines_.emplace(record->id, record->line);
+      unwritten_size_ += record->line.size();
+    }
+  }
+  is_out_of_space_ = lacks_space && !unwritten_lines_.empty();
 }
 
 void AuditLog::sync_file(const UnsyncedFile& unsynced) {

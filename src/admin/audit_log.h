@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/time/time.h>
 
 #include <atomic>
@@ -21,8 +22,8 @@ std::string format_audit_line(absl::Time time, const char* event_name, const Adm
 
 /// Appends one JSON object per line to a file, on its own thread. The file is opened for each
 /// batch, so renaming it rotates it. It is synced at most once a second, because a sync delays
-/// those of the store. An event that cannot be written goes to the server's log instead.
-/// Thread-safe.
+/// those of the store. An event that cannot be written goes to the server's log instead. The
+/// file never takes the space that the store needs to free blocks. Thread-safe.
 class AuditLog {
  public:
   /// Removes a partial last line, which a crash can leave. `slot` must outlive the log. The
@@ -35,7 +36,7 @@ class AuditLog {
   /// For events that clients can cause at a high rate: `describe` runs on the log's thread.
   void append_frequent_event(const char* name, std::function<AdminJson()> describe);
   /// For an event that the store has too. Its AuditEventRow is erased once the file is synced.
-  /// If the append or the sync fails, the row stays for `recover_records`.
+  /// A failed append is repeated. If the sync fails, the row stays for `recover_records`.
   void append_record(AuditRecord record);
   /// The same after a restart or failover, except for the records that the end of the file has.
   /// Returns when they are written.
@@ -47,6 +48,8 @@ class AuditLog {
   [[nodiscard]] uint64_t get_lost_event_count() const { return lost_event_count_; }
   /// While true, clients' changes must wait, so that the queue has room for their events.
   [[nodiscard]] bool has_backlog() const { return has_backlog_; }
+  /// Whether records wait for disk space. Each takes more of it in the store meanwhile.
+  [[nodiscard]] bool is_out_of_space() const { return is_out_of_space_; }
 
  private:
   /// Above the number of clients that one server admits.
@@ -70,6 +73,8 @@ class AuditLog {
   void write_events(const std::stop_token& stop_token);
   /// Replaces `unsynced.file` with the file that it has written to.
   void append_batch(const std::vector<Entry>& entries, UnsyncedFile& unsynced);
+  /// Keeps the records among `entries` for another attempt, as far as the store has room for them.
+  void retain_records(const std::vector<Entry>& entries, std::error_code error);
   void sync_file(const UnsyncedFile& unsynced);
   std::string format_entry(const Entry& entry) const;
   /// Does nothing while no server is attached.
@@ -79,7 +84,13 @@ class AuditLog {
   const ServerSlot& slot_;
   std::atomic<uint64_t> lost_event_count_ = 0;
   std::atomic<bool> has_backlog_ = false;
-  std::vector<uint64_t> synced_record_ids_;  // Only for `writer_`.
+  std::atomic<bool> is_out_of_space_ = false;
+  // Only for `writer_`.
+  std::vector<uint64_t> synced_record_ids_;
+  absl::btree_map<uint64_t, std::string> unwritten_lines_;  ///< By record ID.
+  size_t unwritten_size_ = 0;
+  std::chrono::steady_clock::time_point next_retry_time_;
+
   std::mutex mutex_;
   std::condition_variable_any queue_changed_;
   std::vector<Entry> queue_;

@@ -180,13 +180,25 @@ class TreeImporter {
     event_condition_.notify_one();
   }
 
-  /// `range` is that of a refused write. Namespace changes are never refused, so a call without one
-  /// bounds their memory.
-  void wait_until_writable(FileId file_id = 0, DataExtent range = {}) {
-    store_->queue_write(file_id, range, [this] { signal_event(is_writable_); });
+  void wait_until_writable(WriteTicket& ticket, uint64_t byte_count) {
+    store_->queue_write(ticket, byte_count, [this] { signal_event(is_writable_); });
     std::unique_lock lock{event_mutex_};
     event_condition_.wait(lock,
                           [&] { return has_store_failed_ || std::exchange(is_writable_, false); });
+  }
+
+  /// Repeats `change`, which takes a WriteTicket and logs `byte_count` bytes of data, while the
+  /// store is behind.
+  template <typename Change>
+  auto submit_change(const Change& change, uint64_t byte_count = 0) {
+    WriteTicket ticket = kNoWriteTicket;
+    auto result = change(ticket);
+    while (!result && result.error() == StoreError::kWouldBlock) {
+      wait_until_writable(ticket, byte_count);
+      result = change(ticket);
+      store_->end_reservation(ticket);
+    }
+    return result;
   }
 
   /// Converts an error of the store. A full or failed store ends the import.
@@ -214,8 +226,11 @@ class TreeImporter {
       return make_io_error(IoErrorKind::kInvalid,
                            "{}: the store has a file or another group's volume of that name", path);
     }
-    return check_result(store_->create_file(parent_id, name, {FileType::kDirectory, metadata}),
-                        path)
+    return check_result(
+               submit_change([&](WriteTicket) {
+                 return store_->create_file(parent_id, name, {FileType::kDirectory, metadata});
+               }),
+               path)
         .map([](const CreatedFile& created) { return created.metadata.file_id; });
   }
 
@@ -251,7 +266,11 @@ class TreeImporter {
     remove_partial_file(directory_id);
     for (const std::string& name : *names) {
       if (depth == 0 && name == kQuotaManifestName) continue;
-      if (++entry_count_ % 1024 == 0) wait_until_writable();
+      // Names wait only on a nearly full disk, so this bounds their memory.
+      if (WriteTicket ticket = kNoWriteTicket; ++entry_count_ % 1024 == 0) {
+        wait_until_writable(ticket, 0);
+        store_->end_reservation(ticket);
+      }
       auto imported =
           import_entry({directory.get(), name, fs::path{source.path} / name}, directory_id, depth);
       if (imported) continue;
@@ -266,8 +285,11 @@ class TreeImporter {
   }
 
   IoResult<> apply_metadata(const SourceFile& source, FileId file_id) {
-    RANGEFS_RETURN_IF_ERROR(
-        check_result(store_->update_metadata(file_id, make_metadata(source)), source.path));
+    RANGEFS_RETURN_IF_ERROR(check_result(submit_change([&](WriteTicket) {
+                                           return store_->update_metadata(file_id,
+                                                                          make_metadata(source));
+                                         }),
+                                         source.path));
     return {};
   }
 
@@ -369,8 +391,11 @@ class TreeImporter {
       linked = linked_file_ids_.end();
     }
     if (linked != linked_file_ids_.end()) {
-      RANGEFS_RETURN_IF_ERROR(
-          check_result(store_->link_file(linked->second, directory_id, kPartialName), source.path));
+      RANGEFS_RETURN_IF_ERROR(check_result(submit_change([&](WriteTicket) {
+                                             return store_->link_file(linked->second, directory_id,
+                                                                      kPartialName);
+                                           }),
+                                           source.path));
     } else if (status.st_nlink > 1 && has_imported_inode(status)) {
       // Either a link or a copy could be wrong, because the inode number may have been reused.
       return make_io_error(IoErrorKind::kInvalid,
@@ -404,7 +429,10 @@ class TreeImporter {
       file.symlink_target = std::string_view{buffer_}.substr(0, length);
     }
     const auto created =
-        check_result(store_->create_file(directory_id, kPartialName, file), source.path);
+        check_result(submit_change([&](WriteTicket) {
+                       return store_->create_file(directory_id, kPartialName, file);
+                     }),
+                     source.path);
     RANGEFS_RETURN_IF_ERROR(created);
     const FileId file_id = created->metadata.file_id;
     if (file.type == FileType::kRegular) {
@@ -444,11 +472,11 @@ class TreeImporter {
                                O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC)};
     if (!file) return make_system_error(errno, "open", source.path);
     const auto checksum = read_data(source, file, [&](uint64_t offset, std::string_view data) {
-      StoreResult<LogPosition> written;
-      while (!(written = store_->write_file(file_id, offset, data)) &&
-             written.error() == StoreError::kWouldBlock) {
-        wait_until_writable(file_id, {offset, data.size()});
-      }
+      const auto written = submit_change(
+          [&](WriteTicket ticket) {
+            return store_->write_file(file_id, offset, data, nullptr, nullptr, ticket);
+          },
+          data.size());
       return check_result(written, source.path).map([&](LogPosition) {
         report_.add_bytes(data.size());
       });

@@ -9,6 +9,9 @@ namespace rangefs {
 ///
 /// A mutation is atomic and visible at once; it survives a crash once its position is durable, as
 /// does every earlier mutation. The store checks no permissions and does not validate names.
+///
+/// On a nearly full disk, each change that takes space can return kWouldBlock until the earlier
+/// ones are applied: see `queue_write`.
 class Store : public RecoveryStore, public QuotaStore {
  public:
   virtual StoreResult<CreatedFile> create_file(FileId directory_id, std::string_view name,
@@ -24,11 +27,13 @@ class Store : public RecoveryStore, public QuotaStore {
   /// `rename_entry`, remains as an orphan with `link_count` 0 until `delete_orphan`.
   virtual StoreResult<LogPosition> remove_entry(FileId directory_id, std::string_view name,
                                                 const CallRecord* call = nullptr) = 0;
+  /// With `frees_replaced_file`, quotas do not count a file that loses its last name.
   virtual StoreResult<LogPosition> rename_entry(FileId source_directory_id,
                                                 std::string_view source_name,
                                                 FileId target_directory_id,
                                                 std::string_view target_name,
-                                                const CallRecord* call = nullptr) = 0;
+                                                const CallRecord* call = nullptr,
+                                                bool frees_replaced_file = false) = 0;
   virtual StoreResult<LogPosition> update_metadata(FileId file_id, const MetadataUpdate& update,
                                                    const CallRecord* call = nullptr) = 0;
 
@@ -37,10 +42,13 @@ class Store : public RecoveryStore, public QuotaStore {
   virtual StoreResult<LogPosition> write_file(FileId file_id, uint64_t offset,
                                               std::string_view data,
                                               const CallRecord* call = nullptr,
-                                              const WriteTimes* times = nullptr) = 0;
-  /// After kWouldBlock: runs `callback` once, on a store thread, when the writes that were queued
-  /// earlier have been admitted and this one fits. Retry it then, whole or in ascending parts.
-  virtual void queue_write(FileId file_id, DataExtent range, std::function<void()> callback) = 0;
+                                              const WriteTimes* times = nullptr,
+                                              WriteTicket ticket = kNoWriteTicket) = 0;
+  /// After kWouldBlock: runs `callback` once, on a store thread, when the changes that were queued
+  /// earlier have been admitted and `byte_count` bytes of data fit. Assigns `ticket` unless the
+  /// change has one. Retry the change with it, and then call `end_reservation`.
+  virtual void queue_write(WriteTicket& ticket, uint64_t byte_count,
+                           std::function<void()> callback) = 0;
   /// Adds the holes of the range to `space_used`, so that no quota refuses a write to them, but
   /// stores no block. If that extends the file, it also gets `extended_mode`.
   virtual StoreResult<LogPosition> allocate_range(FileId file_id, DataExtent range,

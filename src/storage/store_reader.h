@@ -58,9 +58,12 @@ class StoreReader {
   /// Returns kWouldBlock if the data must come from the disk: call `prefetch_range` and retry.
   virtual StoreResult<ReadOutcome> read_file(FileId file_id, uint64_t offset,
                                              std::span<char> output) = 0;
-  /// Runs `callback` once, on a store thread, when a retry of the read can make progress.
+  /// Ends the reservation that a woken change has: see `Store::queue_write`.
+  virtual void end_reservation(WriteTicket ticket) = 0;
+  /// Runs `callback` once, on a store thread, when a retry of the read can make progress, or with
+  /// `has_failed` if a part of the range is unreadable.
   virtual void prefetch_range(FileId file_id, uint64_t offset, size_t length,
-                              std::function<void()> callback) = 0;
+                              std::function<void(bool has_failed)> callback) = 0;
   /// The first range of 4 KiB blocks at or after `offset` that may hold data, clipped to the file
   /// and to `offset`. A hole or the end of the file follows it. Its length is 0 if there is none.
   /// A hole counts as data if only the disk could tell, or if 256 MiB of data precede it.

@@ -162,11 +162,17 @@ struct ReadOutcome {
   LogPosition position = 0;
 };
 
+/// Identifies a queued change across its attempts. Tickets ascend in the order of arrival.
+using WriteTicket = uint64_t;
+inline constexpr WriteTicket kNoWriteTicket = 0;
+
 struct SpaceUsage {
   uint64_t total_bytes = 0;
   uint64_t available_bytes = 0;
   uint64_t file_count = 0;
   uint64_t available_file_count = 0;
+  /// What other files must leave free in the store's file system, so that a deletion frees space.
+  uint64_t min_unallocated_bytes = 0;
 };
 
 }  // namespace rangefs

@@ -26,7 +26,7 @@ class CopyTest : public ProtocolTest {
     while (true) {
       if (const auto outcome = store->read_file(file_id, 0, data))
         return data.substr(0, outcome->byte_count);
-      store->prefetch_range(file_id, 0, data.size(), [] {});
+      store->prefetch_range(file_id, 0, data.size(), [](bool) {});
       advance_time(std::chrono::milliseconds{10});
     }
   }

@@ -119,12 +119,13 @@ TEST(PrefetchTest, ARepairDelaysNoOtherColdRead) {
     return make_io_error(IoErrorKind::kIo, "timeout");
   });
   for (uint64_t index = 0; index < kRecordCount; ++index) {
-    store->prefetch_range(file_id, index * kBlockSize, make_record(index).size(), [&, index] {
-      std::string data(make_record(index).size(), '?');
-      const auto read = store->read_file(file_id, index * kBlockSize, data);
-      intact_count += read && data == make_record(index);
-      failed_count += get_error(read) == StoreError::kIo;
-    });
+    store->prefetch_range(file_id, index * kBlockSize, make_record(index).size(),
+                          [&, index](bool has_failed) {
+                            std::string data(make_record(index).size(), '?');
+                            const auto read = store->read_file(file_id, index * kBlockSize, data);
+                            intact_count += read && data == make_record(index);
+                            failed_count += has_failed && !read;
+                          });
   }
   EXPECT_TRUE(wait_until([&] { return failed_count == 1; }));
   store->stop();

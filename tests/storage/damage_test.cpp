@@ -74,8 +74,11 @@ class DamageTest : public testing::Test {
     std::string data(kBlockSize, '?');
     auto outcome = get_store().read_file(file_id_, index * kBlockSize, data);
     if (get_error(outcome) == StoreError::kWouldBlock) {
-      get_store().prefetch_range(file_id_, index * kBlockSize, data.size(), [] {});
+      bool has_failed = false;
+      get_store().prefetch_range(file_id_, index * kBlockSize, data.size(),
+                                 [&](bool has_load_failed) { has_failed = has_load_failed; });
       get_store().run_task(StoreTask::kPrefetch);
+      if (has_failed) return tl::make_unexpected(StoreError::kIo);
       outcome = get_store().read_file(file_id_, index * kBlockSize, data);
     }
     return outcome.map([&](auto) { return data; });

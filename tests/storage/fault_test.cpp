@@ -309,6 +309,96 @@ TEST_F(FaultTest, SmallScatteredWritesDoNotOutgrowTheDisk) {
   EXPECT_TRUE(store_->write_file(file_id_, 0, "record"));
 }
 
+/// A store that has 1 MiB available beside a file of 2 MiB.
+class NearlyFullDiskTest : public FaultTest {
+ protected:
+  NearlyFullDiskTest() {
+    // The log holds a whole burst, so only the space limits it.
+    options_.log_bytes = 64 << 20;
+    store_.reset();
+    disk_ = std::make_shared<MemoryDisk>();
+    store_ = unwrap(LogStore::open(disk_, options_));
+    file_id_ = create_file(*store_, "ledger");
+    for (int index = 0; index < 1000; ++index) {
+      file_ids_.push_back(create_file(*store_, std::to_string(index)));
+    }
+    store_->run_pending_tasks();
+    for (uint64_t offset = 0; offset < 2 << 20; offset += kBlockSize) {
+      store_->write_file(file_id_, kDataOffset + offset, std::string(kBlockSize, 'a')).value();
+      store_->run_pending_tasks();
+    }
+    unwrap(store_->write_checkpoint());
+    const SpaceUsage usage = store_->get_space_usage();
+    disk_->set_capacity(usage.total_bytes - usage.available_bytes + (1 << 20));
+    store_->run_pending_tasks();
+  }
+
+  /// Makes `count` changes, and applies them only when the store makes one wait. Returns the number
+  /// that it has accepted. Then requires that a deletion makes the store writable.
+  size_t run_burst(size_t count, const std::function<std::optional<StoreError>(size_t)>& change) {
+    size_t accepted_count = 0;
+    for (size_t index = 0; index < count; ++index) {
+      std::optional<StoreError> error = change(index);
+      while (error == StoreError::kWouldBlock && store_->run_pending_tasks()) error = change(index);
+      EXPECT_NE(error, StoreError::kWouldBlock);
+      accepted_count += !error;
+    }
+    store_->run_pending_tasks();
+    store_->update_metadata(file_id_, {.size = 0}).value();
+    store_->run_pending_tasks();
+    EXPECT_TRUE(store_->write_checkpoint());
+    store_->run_pending_tasks();
+    EXPECT_TRUE(store_->write_file(file_id_, 0, "record"));
+    return accepted_count;
+  }
+
+  static constexpr uint64_t kDataOffset = uint64_t{20} << 30;
+  std::vector<FileId> file_ids_;
+};
+
+TEST_F(NearlyFullDiskTest, ABurstOfHolePunchesWaitsForCheckpoints) {
+  const auto punch_hole = [&](size_t index) {
+    return get_error(
+        store_->deallocate_range(file_id_, {kDataOffset + 2 * index * kBlockSize, kBlockSize}));
+  };
+  EXPECT_EQ(run_burst(256, punch_hole), 256);
+}
+
+TEST_F(NearlyFullDiskTest, ABurstOfAttributesIsRefusedAtTheAvailableSpace) {
+  const MetadataUpdate update{.extended_attributes =
+                                  ExtendedAttributes{{"preview", std::string(20'000, 'p')}}};
+  const auto set_attribute = [&](size_t index) {
+    return get_error(store_->update_metadata(file_ids_[index], update));
+  };
+  EXPECT_THAT(run_burst(1000, set_attribute), testing::AllOf(testing::Gt(10), testing::Lt(60)));
+}
+
+TEST_F(NearlyFullDiskTest, ABurstOfSymbolicLinksIsRefusedAtTheAvailableSpace) {
+  const std::string target(4000, 't');
+  const auto create_link = [&](size_t index) {
+    return get_error(store_->create_file(kRootFileId, fmt::format("link{}", index),
+                                         {.type = FileType::kSymlink, .symlink_target = target}));
+  };
+  EXPECT_THAT(run_burst(2000, create_link), testing::AllOf(testing::Gt(50), testing::Lt(300)));
+}
+
+TEST_F(FaultTest, TheDeletionOfAFileWithAnIndexNodeReadsNothingOnTheApplyThread) {
+  for (uint64_t offset = 0; offset < 160 * kBlockSize; offset += kBlockSize) {
+    store_->write_file(file_id_, offset, std::string(kBlockSize, 'a')).value();
+    store_->run_pending_tasks();
+  }
+  unwrap(store_->write_checkpoint());
+  const uint64_t used_bytes = store_->get_statistics().pool_used_bytes;
+  store_->remove_entry(kRootFileId, "ledger").value();
+  store_->delete_orphan(file_id_);
+  commit_log();
+  store_->run_task(StoreTask::kApply);
+  // Only a read of the node can free the blocks below it.
+  EXPECT_EQ(store_->get_statistics().pool_used_bytes, used_bytes);
+  store_->run_pending_tasks();
+  EXPECT_EQ(store_->get_statistics().pool_used_bytes, 0);
+}
+
 TEST_F(FaultTest, IndexMergesOfManyFilesDoNotOutgrowTheDisk) {
   std::vector<FileId> file_ids(20);
   for (size_t index = 0; index < file_ids.size(); ++index)
@@ -400,8 +490,9 @@ TEST_F(FaultTest, AnUncachedReadSucceedsOrFailsAfterOnePrefetch) {
     disk_->evict_cache();
     EXPECT_EQ(get_error(store_->read_file(file_id_, 0, output)), StoreError::kWouldBlock);
     std::optional<StoreError> error = StoreError::kWouldBlock;
-    store_->prefetch_range(file_id_, 0, output.size(),
-                           [&] { error = get_error(store_->read_file(file_id_, 0, output)); });
+    store_->prefetch_range(file_id_, 0, output.size(), [&](bool has_failed) {
+      error = has_failed ? StoreError::kIo : get_error(store_->read_file(file_id_, 0, output));
+    });
     store_->run_pending_tasks();
     return error;
   };
@@ -409,6 +500,18 @@ TEST_F(FaultTest, AnUncachedReadSucceedsOrFailsAfterOnePrefetch) {
   EXPECT_EQ(output, "record");
   disk_->inject_failure(DiskOperation::kReadData, IoErrorKind::kIo);
   EXPECT_EQ(read_after_prefetch(), StoreError::kIo);
+}
+
+TEST_F(FaultTest, AFailedPrefetchDoesNotFailALaterRead) {
+  ASSERT_TRUE(store_->write_file(file_id_, 0, "record"));
+  store_->run_pending_tasks();
+  disk_->inject_failure(DiskOperation::kReadData, IoErrorKind::kIo);
+  store_->prefetch_range(file_id_, 0, 6, [](bool has_failed) { EXPECT_TRUE(has_failed); });
+  store_->run_task(StoreTask::kPrefetch);
+  disk_->clear_failures();
+  disk_->evict_cache();
+  std::string output(6, '\0');
+  EXPECT_EQ(get_error(store_->read_file(file_id_, 0, output)), StoreError::kWouldBlock);
 }
 
 }  // namespace

@@ -13,14 +13,17 @@ class OverloadTest : public SteppedStoreTest {
  protected:
   /// Returns false if the write was queued. Its callback adds `index` to `woken_indexes_`.
   bool write_or_queue(uint64_t index) {
-    const DataExtent range{index * record_.size(), record_.size()};
-    if (store_->write_file(file_id_, range.offset, record_)) return true;
-    store_->queue_write(file_id_, range, [this, index] { woken_indexes_.push_back(index); });
+    WriteTicket& ticket = tickets_[index];
+    // An append, whose offset differs at each attempt.
+    const uint64_t offset = store_->get_metadata(file_id_)->size;
+    if (store_->write_file(file_id_, offset, record_, nullptr, nullptr, ticket)) return true;
+    store_->queue_write(ticket, record_.size(), [this, index] { woken_indexes_.push_back(index); });
     return false;
   }
 
   const FileId file_id_ = create_file(*store_, "ledger");
   const std::string record_ = std::string(16 << 10, 'r');
+  std::map<uint64_t, WriteTicket> tickets_;
   std::vector<uint64_t> woken_indexes_;
 };
 
@@ -79,7 +82,8 @@ TEST(CommitWindowTest, ARecoveryRecordWaitsForFewFramesOfWrites) {
   while (store->write_file(file_id, 0, data)) {
   }
   bool is_woken = false;
-  store->queue_write(file_id, {0, data.size()}, [&] { is_woken = true; });
+  WriteTicket ticket = kNoWriteTicket;
+  store->queue_write(ticket, data.size(), [&] { is_woken = true; });
   const LogPosition position = store->put_row({1}, ClientRow{.owner = "client"});
   for (int count = 0; count < 3; ++count) {
     store->run_task(StoreTask::kWriteLog);
@@ -90,18 +94,29 @@ TEST(CommitWindowTest, ARecoveryRecordWaitsForFewFramesOfWrites) {
   EXPECT_TRUE(is_woken);
 }
 
-TEST(WriteQueueTest, AReservationCoversEveryPartOfItsWrite) {
+TEST(WriteQueueTest, ATicketAdmitsEveryPartOfItsWriteAndNoOther) {
   WriteQueue queue;
-  queue.queue_write(2, {100, 100}, [] {});
-  queue.queue_write(2, {300, 100}, [] {});
+  std::array<WriteTicket, 2> tickets{};
+  for (WriteTicket& ticket : tickets) queue.queue_write(ticket, 100, [] {});
   EXPECT_TRUE(queue.wake_writers(1));
-  for (const DataExtent part : {DataExtent{100, 10}, DataExtent{150, 50}}) {
-    EXPECT_FALSE(queue.may_write(3, part));
-    EXPECT_TRUE(queue.may_write(2, part));
-    queue.complete_write(2, part);
+  for (int part = 0; part < 2; ++part) {
+    EXPECT_FALSE(queue.may_write(kNoWriteTicket));
+    EXPECT_FALSE(queue.may_write(tickets[1]));
+    EXPECT_TRUE(queue.may_write(tickets[0]));
+    queue.end_reservation(tickets[0]);
   }
-  EXPECT_FALSE(queue.may_write(2, {100, 100}));
-  EXPECT_FALSE(queue.may_write(2, {300, 100}));
+}
+
+TEST(WriteQueueTest, ARetryThatWritesNothingReturnsItsHeadroom) {
+  WriteQueue queue;
+  std::array<WriteTicket, 2> tickets{};
+  int woken_count = 0;
+  for (WriteTicket& ticket : tickets) queue.queue_write(ticket, 100, [&] { ++woken_count; });
+  for (int round = 0; round < 2; ++round) queue.wake_writers(1);
+  ASSERT_EQ(woken_count, 1);
+  queue.end_reservation(tickets[0]);
+  queue.wake_writers(1);
+  EXPECT_EQ(woken_count, 2);
 }
 
 /// Writers that take all that is admitted, behind a writeback of 1 MiB for each step.

@@ -38,7 +38,7 @@ template <typename Start>
 void wait_for_callback(const Start& start) {
   const auto promise = std::make_shared<std::promise<void>>();
   auto future = promise->get_future();
-  start([promise] { promise->set_value(); });
+  start([promise](auto...) { promise->set_value(); });
   future.get();
 }
 
@@ -50,12 +50,10 @@ inline void wait_until_durable(Store& store) {
 /// Writes to a store with threads, waiting while its buffer is full.
 inline LogPosition write_blocking(Store& store, FileId file_id, uint64_t offset,
                                   std::string_view data) {
-  while (true) {
-    const auto position = store.write_file(file_id, offset, data);
+  for (WriteTicket ticket = kNoWriteTicket;;) {
+    const auto position = store.write_file(file_id, offset, data, nullptr, nullptr, ticket);
     if (get_error(position) != StoreError::kWouldBlock) return position.value();
-    wait_for_callback([&](auto callback) {
-      store.queue_write(file_id, {offset, data.size()}, callback);
-    });
+    wait_for_callback([&](auto callback) { store.queue_write(ticket, data.size(), callback); });
   }
 }
 
@@ -67,8 +65,14 @@ inline std::string read_range(Store& store, FileId file_id, uint64_t offset, siz
     if (get_error(outcome) != StoreError::kWouldBlock) {
       return data.substr(0, outcome.value().byte_count);
     }
-    wait_for_callback(
-        [&](auto callback) { store.prefetch_range(file_id, offset, length, callback); });
+    bool has_failed = false;
+    wait_for_callback([&](auto callback) {
+      store.prefetch_range(file_id, offset, length, [&, callback](bool has_load_failed) {
+        has_failed = has_load_failed;
+        callback();
+      });
+    });
+    if (has_failed) throw std::runtime_error{"the range is unreadable"};
   }
 }
 

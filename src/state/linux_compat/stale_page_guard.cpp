@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "state/model/store_waits.h"
 #include "state/session/client_record.h"
 
 namespace rangefs {
@@ -115,9 +116,7 @@ Status add_extents(Compound& compound, FileState& file, ByteSpan span) {
     std::string previous(end - offset, 0);  // A cached page has zeros past the end of the file.
     const auto result = server.store.read_file(file.id, offset, previous);
     if (!result && result.error() == StoreError::kWouldBlock) {
-      if (!try_reserve_memory(compound)) return Status::kDelay;
-      server.store.prefetch_range(file.id, offset, span.end - offset, make_wake_callback(compound));
-      return kSuspended;
+      return wait_for_data(compound, file.id, {offset, span.end - offset});
     }
     if (!result) return convert_error(result.error());
     const StalePageGuard::Extent extent{end, compute_hash(previous), server.next_record_id++};

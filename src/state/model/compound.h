@@ -101,6 +101,8 @@ struct Compound : std::enable_shared_from_this<Compound> {
     std::optional<ChangeAttempt> pending_change;
     bool names_snapshot_directory = false;
     std::shared_ptr<SnapshotRead> snapshot_read;
+    WriteTicket write_ticket = kNoWriteTicket;
+    std::shared_ptr<std::atomic<bool>> has_load_failed;  ///< A store thread sets it.
   } progress;
 
   [[nodiscard]] ServerState& get_server() const { return context->server; }

@@ -251,6 +251,10 @@ struct FileState {
     return access_counts.exclusive - known.exclusive +
            (kind == LockKind::kExclusive ? access_counts.shared - known.shared : 0);
   }
+  /// Whether quotas count the file once it has no name: a client has it open or may reclaim it.
+  [[nodiscard]] bool is_charged_as_orphan() const {
+    return !holders.empty() || grace_count > 0 || coverage;
+  }
   [[nodiscard]] bool is_idle() const {
     return holders.empty() && !advance_record && grace_count == 0 && !coverage &&
            parked_compounds.empty() && lock_waiters.empty() && reservations.empty() &&

@@ -77,7 +77,7 @@ void FileTable::remove_file(FileState& file) {
 }
 
 void FileTable::update_quota_exemption(FileState& orphan) {
-  const bool is_exempt = orphan.holders.empty() && orphan.grace_count == 0 && !orphan.coverage;
+  const bool is_exempt = !orphan.is_charged_as_orphan();
   if (std::exchange(orphan.is_exempt_from_quotas, is_exempt) != is_exempt) {
     store_.set_quota_exemption(orphan.id, is_exempt);
   }

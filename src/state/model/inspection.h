@@ -264,6 +264,8 @@ class ServerObserver {
   virtual void record_refused_reclaim(const RefusedReclaim& /*refusal*/) {}
   /// While true, an operation that can cause a FileChange gets NFS4ERR_DELAY.
   [[nodiscard]] virtual bool has_backlog() const { return false; }
+  /// While true, such an operation gets NFS4ERR_NOSPC, unless it frees space.
+  [[nodiscard]] virtual bool is_out_of_space() const { return false; }
   virtual void record_overdue_recall(const DelegationReport& /*delegation*/) {}
   virtual void record_refusal(AccessRefusal&& /*refusal*/) {}
   /// The line of the audit log for a change that is about to be made. Empty if none is kept.

@@ -4,6 +4,7 @@
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/directory_recalls.h"
 #include "state/arbitration/volume_parents.h"
+#include "state/model/store_waits.h"
 
 namespace rangefs {
 namespace {
@@ -57,6 +58,7 @@ Status AttributeMutation::wait_for_conflicts() {
 
 MutationEffects AttributeMutation::plan_effects() {
   MutationEffects effects = update_.size ? DataMutation::plan_effects() : MutationEffects{};
+  effects.frees_space = update_.size == 0;
   effects.audit_events = describe_update(compound_, request_.metadata, update_);
   effects.changed_file_id = request_.file.id;
   return effects;
@@ -65,8 +67,10 @@ MutationEffects AttributeMutation::plan_effects() {
 NfsResult<LogPosition> AttributeMutation::change_store(Store& store) {
   // The reply confirms the file's latest change, which may not be durable yet.
   if (is_redundant()) return std::min(request_.metadata.change, store.get_last_position());
-  RANGEFS_ASSIGN_OR_RETURN(position, convert_result(store.update_metadata(
-                                         request_.file.id, update_, compound_.get_call_record())));
+  RANGEFS_ASSIGN_OR_RETURN(
+      position, queue_if_blocked(
+                    compound_, store,
+                    store.update_metadata(request_.file.id, update_, compound_.get_call_record())));
   request_.file.attribute_position = position;
   return position;
 }

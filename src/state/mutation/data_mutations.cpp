@@ -6,6 +6,7 @@
 #include "state/arbitration/record_leases.h"
 #include "state/delegation/delegations.h"
 #include "state/linux_compat/kernel_client_guard.h"
+#include "state/model/store_waits.h"
 
 namespace rangefs {
 namespace {
@@ -111,17 +112,14 @@ bool WriteMutation::is_stable_overwrite(ByteSpan part) const {
 NfsResult<LogPosition> WriteMutation::store_part(Store& store, ByteSpan part) {
   std::optional<WriteTimes> times;
   if (compound_.resend_times) times = merge_times(request_.metadata, *compound_.resend_times);
-  const auto position =
-      store.write_file(request_.file.id, part.offset,
-                       data_.substr(part.offset - args_.offset, part.end - part.offset),
-                       compound_.get_call_record(), times ? &*times : nullptr);
+  const auto position = store.write_file(
+      request_.file.id, part.offset,
+      data_.substr(part.offset - args_.offset, part.end - part.offset), compound_.get_call_record(),
+      times ? &*times : nullptr, compound_.progress.write_ticket);
   if (position && is_stable_overwrite(part)) {
     record_overwrite(compound_, request_.file, request_.metadata, *position);
   }
-  if (position || position.error() != StoreError::kWouldBlock) return convert_result(position);
-  if (!try_reserve_memory(compound_)) return Failure{Status::kDelay};
-  store.queue_write(request_.file.id, {args_.offset, data_.size()}, make_wake_callback(compound_));
-  return Failure{kSuspended};
+  return queue_if_blocked(compound_, store, position, data_.size());
 }
 
 NfsResult<LogPosition> AllocateMutation::change_store(Store& store) {
@@ -141,8 +139,10 @@ Status DeallocateMutation::wait_for_conflicts() {
 NfsResult<LogPosition> DeallocateMutation::change_store(Store& store) {
   if (is_past_end_of_file()) return LogPosition{};
   RANGEFS_RETURN_IF_ERROR(clear_set_id_bits(store));
-  return convert_result(store.deallocate_range(
-      request_.file.id, {hole_.offset, hole_.end - hole_.offset}, compound_.get_call_record()));
+  return queue_if_blocked(
+      compound_, store,
+      store.deallocate_range(request_.file.id, {hole_.offset, hole_.end - hole_.offset},
+                             compound_.get_call_record()));
 }
 
 Status OpenTruncation::check_access() {
@@ -158,6 +158,7 @@ Status OpenTruncation::wait_for_conflicts() {
 
 MutationEffects OpenTruncation::plan_effects() {
   MutationEffects effects = DataMutation::plan_effects();
+  effects.frees_space = true;
   effects.audit_events = describe_update(compound_, request_.metadata, {.size = 0});
   effects.changed_file_id = request_.file.id;
   return effects;

@@ -20,7 +20,10 @@ Status apply_mutation(Mutation& mutation) {
   RANGEFS_RETURN_IF_ERROR(wait_for_entry_leases(compound, mutation.list_changed_files()));
 
   const MutationEffects effects = mutation.plan_effects();
-  if (!effects.audit_events.empty() && server.observer.has_backlog()) return Status::kDelay;
+  if (!effects.audit_events.empty()) {
+    if (server.observer.has_backlog()) return Status::kDelay;
+    if (!effects.frees_space && server.observer.is_out_of_space()) return Status::kNoSpc;
+  }
   if (FileState* file = effects.written_file) {
     RANGEFS_RETURN_IF_ERROR(wait_for_change_leases(compound, *file, effects.may_resize));
     record_write_stability(compound, *file, effects.is_unstable);

@@ -17,6 +17,8 @@ struct MutationEffects {
   bool may_resize = false;
   /// The reply does not wait until the change is durable.
   bool is_unstable = false;
+  /// A removal, or a truncation to size 0. It is accepted even if the audit log is out of space.
+  bool frees_space = false;
   std::vector<FileChange> audit_events;
   /// With `audit_events`: a file or directory whose change attribute the mutation advances.
   FileId changed_file_id = 0;

@@ -115,7 +115,8 @@ Status RemoveMutation::wait_for_other_conflicts() {
 }
 
 MutationEffects RemoveMutation::plan_effects() {
-  return {.audit_events = {{.kind = FileChange::Kind::kRemove,
+  return {.frees_space = true,
+          .audit_events = {{.kind = FileChange::Kind::kRemove,
                             .requester = describe_requester(compound_),
                             .path = format_entry_path(compound_, entry_)}},
           .changed_file_id = entry_.directory.file_id};
@@ -166,9 +167,11 @@ MutationEffects RenameMutation::plan_effects() {
 }
 
 NfsResult<LogPosition> RenameMutation::change_store(Store& store) {
+  const bool frees_replaced_file =
+      replaced_file_ != nullptr && !files_.back()->is_charged_as_orphan();
   return convert_result(store.rename_entry(source_.directory.file_id, source_.name,
                                            target_.directory.file_id, target_.name,
-                                           compound_.get_call_record()));
+                                           compound_.get_call_record(), frees_replaced_file));
 }
 
 void RenameMutation::update_state() {

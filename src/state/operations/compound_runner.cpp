@@ -149,7 +149,9 @@ Status execute_next_operation(Compound& compound) {
   reply(op, Status::kOk);
 
   if (compound.progress.parked_file_id != 0) leave_parked_file(compound);
+  const WriteTicket ticket = compound.progress.write_ticket;
   Status status = dispatch_operation(compound, op, reader);
+  if (ticket != kNoWriteTicket) compound.get_store().end_reservation(ticket);
   if (status == kSuspended) {
     reply.truncate(result_offset);
     return status;

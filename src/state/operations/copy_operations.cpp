@@ -2,6 +2,7 @@
 // copies at most kMaxIoSize bytes, so it occupies its thread no longer than a WRITE.
 
 #include "state/arbitration/io_access.h"
+#include "state/model/store_waits.h"
 #include "state/mutation/data_mutations.h"
 #include "state/operations/operations.h"
 #include "state/recovery/restore_marks.h"
@@ -25,8 +26,7 @@ NfsResult<std::string> read_source(Compound& compound, const nfs::CopyArgs& args
   std::string data(size, '\0');
   const auto result = store.read_file(file->id, offset, data);
   if (!result && result.error() == StoreError::kWouldBlock) {
-    store.prefetch_range(file->id, offset, size, make_wake_callback(compound));
-    return Failure{kSuspended};
+    return Failure{wait_for_data(compound, file->id, {offset, size})};
   }
   if (!result) return Failure{convert_error(result.error())};
   return data;

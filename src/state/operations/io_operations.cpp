@@ -5,6 +5,7 @@
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
+#include "state/model/store_waits.h"
 #include "state/mutation/data_mutations.h"
 #include "state/operations/operations.h"
 #include "state/recovery/call_records.h"
@@ -48,8 +49,7 @@ Status execute_operation(Compound& compound, const nfs::ReadArgs& args) {
   if (!try_reserve_memory(compound, count)) return Status::kDelay;
   const auto result = store.read_file(file->id, args.offset, {reply.extend(count), count});
   if (!result && result.error() == StoreError::kWouldBlock) {
-    store.prefetch_range(file->id, args.offset, count, make_wake_callback(compound));
-    return kSuspended;
+    return wait_for_data(compound, file->id, {args.offset, count});
   }
   RANGEFS_ASSIGN_OR_RETURN(outcome, convert_result(result));
   if (count > 0) erase_extents(compound, *file, {args.offset, args.offset + outcome.byte_count});

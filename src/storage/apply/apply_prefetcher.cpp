@@ -77,17 +77,25 @@ void ApplyPrefetcher::start_reads() {
     // Earlier frames count towards a merge too.
     const bool is_new = frame.log_offset >= start_offset_;
     if (is_new) start_offset_ = frame.get_end_offset();
-    static_cast<void>(
-        visit_mutations(frame.get_payload(), [&](const Operation& operation, LogPosition) {
-          if (operation.kind == OperationKind::kWrite && !operation.bytes.empty()) {
-            ChangedBlocks& blocks = files[operation.key.id];
-            const uint64_t end_offset = operation.get_end_offset();
-            blocks[operation.offset / kBlockSize] |= is_new && operation.offset % kBlockSize != 0;
-            blocks[(end_offset - 1) / kBlockSize] |= is_new && end_offset % kBlockSize != 0;
-            if (is_new) new_file_ids.insert(operation.key.id);
-          }
-          return IoResult<>{};
-        }));
+    static_cast<void>(visit_mutations(frame.get_payload(), [&](const Operation& operation,
+                                                               LogPosition) {
+      if (operation.kind == OperationKind::kWrite && !operation.bytes.empty()) {
+        ChangedBlocks& blocks = files[operation.key.id];
+        const uint64_t end_offset = operation.get_end_offset();
+        blocks[operation.offset / kBlockSize] |= is_new && operation.offset % kBlockSize != 0;
+        blocks[(end_offset - 1) / kBlockSize] |= is_new && end_offset % kBlockSize != 0;
+        if (is_new) new_file_ids.insert(operation.key.id);
+      } else if (is_new && operation.changes_data() && operation.kind != OperationKind::kWrite) {
+        // The nodes above each end of the range that is inside the file are replaced.
+        ChangedBlocks& blocks = files[operation.key.id];
+        if (operation.offset > 0) blocks[operation.offset / kBlockSize] = true;
+        if (operation.kind == OperationKind::kDeallocate) {
+          blocks[(operation.get_end_offset() - 1) / kBlockSize] = true;
+        }
+        new_file_ids.insert(operation.key.id);
+      }
+      return IoResult<>{};
+    }));
   }
   std::vector<TreePath> paths;
   const auto queue_paths = [&] {

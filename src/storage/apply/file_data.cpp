@@ -69,7 +69,7 @@ void FileData::defer_release(FileId file_id, LogPosition position) {
   const auto queued = queued_erasures_.lower_bound({key.key, 0});
   if (queued != queued_erasures_.end() && queued->key == key.key) return;
   const Maps::Version version = entry->second;
-  if (version.value->root_level > 1 && version.value->root.is_stored() &&
+  if (version.value->root_level > 0 && version.value->root.is_stored() &&
       version.start_position < position && !pins_.needs_version(key, version.start_position) &&
       !maps_.get_versions().contains(key)) {
     maps_.put_version(key, version);

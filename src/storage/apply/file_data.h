@@ -126,7 +126,7 @@ class FileData {
     absl::flat_hash_map<FileId, SharedBlockMap> maps;
   };
 
-  /// If the current version is large, queues the erasure of a copy of it, so that the
+  /// If the current version has a stored node, queues the erasure of a copy of it, so that the
   /// mutation at `position` does not wait for its nodes to be read.
   void defer_release(FileId file_id, LogPosition position);
   Edit& open_edit(FileId file_id, LogPosition position);

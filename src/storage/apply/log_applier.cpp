@@ -44,6 +44,7 @@ bool LogApplier::apply_frames(size_t max_size) {
           return IoResult<>{};
         }));
   }
+  space_.remove_pending_rows(frames.back().last.position);
   log_.release_applied_frames(frames.size());
   return true;
 }

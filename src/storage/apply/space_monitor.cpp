@@ -39,6 +39,22 @@ void SpaceMonitor::remove_pending_operation(const Operation& operation) {
   if ((pending_bytes_ -= estimate_pool_bytes(operation)) == 0) pending_growth_bytes_ = 0;
 }
 
+void SpaceMonitor::add_pending_row(LogPosition position, uint64_t size) {
+  // In a record of changes, and in the full record: see `get_checkpoint_headroom`.
+  const uint64_t byte_count = 2 * size;
+  const std::lock_guard lock{row_mutex_};
+  pending_rows_.push_back({position, byte_count});
+  pending_row_bytes_ += byte_count;
+}
+
+void SpaceMonitor::remove_pending_rows(LogPosition position) {
+  const std::lock_guard lock{row_mutex_};
+  for (; !pending_rows_.empty() && pending_rows_.front().position <= position;
+       pending_rows_.pop_front()) {
+    pending_row_bytes_ -= pending_rows_.front().byte_count;
+  }
+}
+
 uint64_t SpaceMonitor::reserve_merge_space() {
   const uint64_t byte_count =
       subtract_saturating(usable_bytes_, pending_bytes_ + reserve_bytes_ / 4) / 2;
@@ -152,7 +168,8 @@ SpaceUsage SpaceMonitor::get_space_usage() const {
   return {.total_bytes = total_bytes_,
           .available_bytes = available_bytes,
           // A file takes no inode of the file system, and less than a block until it has data.
-          .available_file_count = available_bytes / kBlockSize};
+          .available_file_count = available_bytes / kBlockSize,
+          .min_unallocated_bytes = get_checkpoint_headroom() + reserve_bytes_ / 2};
 }
 
 }  // namespace rangefs

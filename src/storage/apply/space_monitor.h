@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "storage/apply/applied_state.h"
 #include "storage/log/log_writer.h"
 
@@ -31,6 +33,10 @@ class SpaceMonitor {
   void remove_pending_operation(const Operation& operation);
   /// Call after `add_pending_operation`, with the size of the holes that a write fills.
   void add_pending_growth(uint64_t byte_count) { pending_growth_bytes_ += byte_count; }
+  /// Call when a mutation at `position` adds rows of `size` bytes, which checkpoints must hold.
+  void add_pending_row(LogPosition position, uint64_t size);
+  /// Call when the log is applied up to `position` and the space is refreshed.
+  void remove_pending_rows(LogPosition position);
   /// Sets aside, for the index merges of one batch, half of the space that no logged operation
   /// needs. Returns its size, which `release_merge_space` must get after the next refresh.
   uint64_t reserve_merge_space();
@@ -39,14 +45,19 @@ class SpaceMonitor {
   /// Whether the operations that are logged but not applied may take nearly all the space for
   /// blocks. One more could then block the deletions behind it for good.
   [[nodiscard]] bool is_overcommitted() const {
-    return pending_bytes_ + reserve_bytes_ / 4 > usable_bytes_;
+    return pending_bytes_ + pending_row_bytes_ + reserve_bytes_ / 4 > usable_bytes_;
   }
   /// Whether the pool is overcommitted until those are applied, or a checkpoint or the end of a
   /// view frees blocks; or their growth may reach the space that is kept for overwrites.
   [[nodiscard]] bool must_writes_wait() const {
-    return std::min<uint64_t>(pending_growth_bytes_, pending_bytes_) > available_bytes_ ||
+    return get_pending_growth() > available_bytes_ || must_rows_wait() ||
            (is_overcommitted() &&
             (pending_bytes_ > 0 || !is_out_of_space_ || state_.counters.may_have_view_blocks));
+  }
+  /// Whether the rows that are not applied may take the rest of the space for growth.
+  [[nodiscard]] bool must_rows_wait() const {
+    return pending_row_bytes_ > 0 && !refuses_growth() &&
+           pending_row_bytes_ + get_pending_growth() > available_bytes_;
   }
   [[nodiscard]] bool refuses_growth() const { return available_bytes_ == 0; }
   /// Whether the available space lacks the blocks that queued erasures are about to free. Read it
@@ -67,6 +78,14 @@ class SpaceMonitor {
   [[nodiscard]] SpaceUsage get_space_usage() const;
 
  private:
+  struct PendingRow {
+    LogPosition position = 0;
+    uint64_t byte_count = 0;
+  };
+
+  [[nodiscard]] uint64_t get_pending_growth() const {
+    return std::min<uint64_t>(pending_growth_bytes_, pending_bytes_);
+  }
   /// What checkpoint records may still add, until they are compacted.
   [[nodiscard]] uint64_t get_checkpoint_headroom() const;
 
@@ -83,6 +102,7 @@ class SpaceMonitor {
   std::atomic<uint64_t> usable_bytes_ = 0;              ///< For new blocks, without the reserve.
   std::atomic<uint64_t> pending_bytes_ = 0;
   std::atomic<uint64_t> pending_growth_bytes_ = 0;  ///< Since `pending_bytes_` was last 0.
+  std::atomic<uint64_t> pending_row_bytes_ = 0;     ///< The sum of `pending_rows_`.
   std::atomic<uint64_t> capacity_bytes_ = 0;
   std::atomic<uint64_t> limit_bytes_ = UINT64_MAX;
   std::atomic<bool> is_at_limit_ = false;
@@ -91,6 +111,8 @@ class SpaceMonitor {
 
   std::mutex mutex_;
   std::optional<bool> has_reserve_;  ///< Unknown until the first attempt to allocate it.
+  std::mutex row_mutex_;             ///< Unlike `mutex_`, never held during I/O.
+  std::deque<PendingRow> pending_rows_;
 };
 
 }  // namespace rangefs

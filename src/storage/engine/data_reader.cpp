@@ -10,11 +10,6 @@ constexpr uint64_t kMaxExtentBlockCount = 65536;
 
 }  // namespace
 
-uint64_t DataReader::get_retry_serial(FileId file_id) const {
-  return files_.get_metadata(file_id).value_or(FileMetadata{}).change +
-         repairer_.get_repaired_bytes();
-}
-
 StoreResult<ReadOutcome> DataReader::read_file(FileId file_id, uint64_t offset,
                                                std::span<char> output) {
   const auto plan = files_.read_buffered_data(file_id, offset, output);
@@ -31,11 +26,7 @@ StoreResult<ReadOutcome> DataReader::read_file(FileId file_id, uint64_t offset,
     return plan->outcome;
   }
   // Damage takes the same path as a cache miss, because a repair has to block.
-  std::unique_lock lock{mutex_};
-  const auto failure = failed_loads_.extract({file_id, offset});
-  lock.unlock();
-  const bool has_failed = failure && failure.mapped() == get_retry_serial(file_id);
-  return tl::make_unexpected(has_failed ? StoreError::kIo : StoreError::kWouldBlock);
+  return tl::make_unexpected(StoreError::kWouldBlock);
 }
 
 IoResult<> DataReader::read_stored_extents(FileId file_id, uint64_t offset, const ReadPlan& plan,
@@ -57,17 +48,14 @@ IoResult<> DataReader::read_file_blocking(FileId file_id, uint64_t offset, std::
   return read_stored_extents(file_id, offset, *plan, output);
 }
 
-void DataReader::load_range(FileId file_id, uint64_t offset, size_t length) {
+bool DataReader::load_range(FileId file_id, uint64_t offset, size_t length) {
   const auto buffer = std::make_unique_for_overwrite<char[]>(length);
   const auto plan = files_.read_buffered_data(file_id, offset, {buffer.get(), length});
-  if (!plan) return;
+  if (!plan) return true;
   const auto read = read_stored_extents(file_id, offset, *plan, {buffer.get(), length});
-  if (read) return;
+  if (read) return true;
   spdlog::error("{}", read.error().message);
-  if (read.error().kind == IoErrorKind::kWouldBlock) return;
-  const uint64_t serial = get_retry_serial(file_id);
-  const std::lock_guard lock{mutex_};
-  failed_loads_[{file_id, offset}] = serial;
+  return read.error().kind == IoErrorKind::kWouldBlock;
 }
 
 StoreResult<DataExtent> DataReader::find_data_range(FileId file_id, uint64_t offset, ReadMode mode,

@@ -17,8 +17,8 @@ class DataReader {
 
   StoreResult<ReadOutcome> read_file(FileId file_id, uint64_t offset, std::span<char> output);
   IoResult<> read_file_blocking(FileId file_id, uint64_t offset, std::span<char> output);
-  /// Blocks until the next `read_file` of the range can succeed, or will fail with kIo.
-  void load_range(FileId file_id, uint64_t offset, size_t length);
+  /// Blocks until the next `read_file` of the range can succeed. Returns false if it is unreadable.
+  bool load_range(FileId file_id, uint64_t offset, size_t length);
   /// Takes the file to end at `end_offset` at the latest.
   StoreResult<DataExtent> find_data_range(FileId file_id, uint64_t offset, ReadMode mode,
                                           uint64_t end_offset = UINT64_MAX);
@@ -30,17 +30,12 @@ class DataReader {
                                               size_t max_count);
 
  private:
-  /// Changes when a failed read of the file may succeed again.
-  [[nodiscard]] uint64_t get_retry_serial(FileId file_id) const;
   IoResult<> read_stored_extents(FileId file_id, uint64_t offset, const ReadPlan& plan,
                                  std::span<char> output);
 
   const FileIndex& files_;
   AppliedState& applied_;
   Repairer& repairer_;
-  std::mutex mutex_;
-  /// The file and offset of each `load_range` that failed, with the retry serial at that time.
-  absl::flat_hash_map<std::pair<FileId, uint64_t>, uint64_t> failed_loads_;
 };
 
 }  // namespace rangefs

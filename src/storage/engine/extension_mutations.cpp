@@ -13,15 +13,18 @@ StoreResult<std::optional<std::string>> LogStoreImpl::plan_extension_row(
   if (row == previous) return std::nullopt;
   if (row == ExtensionRow{}) return std::string{};
   std::string encoded = encode_value(row);
-  // A full disk must not keep anyone from revoking access, so only attributes are refused there.
   const size_t size = get_charged_size(row.extended_attributes);
   const size_t growth = size - std::min(size, get_charged_size(previous.extended_attributes));
   const bool exceeds_limit =
       size > kMaxExtendedAttributesSize ||
       state_.files.get_extended_attributes_size() + growth > kMaxTotalExtendedAttributesSize;
-  if ((growth > 0 && (exceeds_limit || lock.is_out_of_space())) ||
-      encoded.size() > log_->get_file().get_max_write_size()) {
+  if ((growth > 0 && exceeds_limit) || encoded.size() > log_->get_file().get_max_write_size()) {
     return tl::make_unexpected(StoreError::kNoSpace);
+  }
+  if (growth > 0) RANGEFS_RETURN_IF_ERROR(check_space_for_rows());
+  // A full disk must not keep anyone from revoking access, so an ACL may grow for longer.
+  if (encoded.size() > encode_value(previous).size()) {
+    RANGEFS_RETURN_IF_ERROR(check_last_space(lock));
   }
   return encoded;
 }

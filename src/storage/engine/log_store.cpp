@@ -107,18 +107,18 @@ IoResult<> LogStoreImpl::recover() {
   }
   pipeline_ = std::make_unique<StorePipeline>(
       *applied_, state_, options_,
-      StorePipeline::Hooks{
-          .on_damage = std::bind_front(&LogStoreImpl::report_damage, this),
-          .get_time_seconds = [this] { return get_current_time().seconds; },
-          .load_range = [this](FileId file_id, uint64_t offset,
-                               size_t length) { reader_->load_range(file_id, offset, length); }});
+      StorePipeline::Hooks{.on_damage = std::bind_front(&LogStoreImpl::report_damage, this),
+                           .get_time_seconds = [this] { return get_current_time().seconds; },
+                           .load_range =
+                               [this](FileId file_id, uint64_t offset, size_t length) {
+                                 return reader_->load_range(file_id, offset, length);
+                               }});
   log_ = &pipeline_->get_log();
   reader_ = std::make_unique<DataReader>(state_.files, *applied_, pipeline_->get_repairer());
   snapshot_index_ = std::make_unique<SnapshotIndex>(state_, *applied_, *pipeline_);
   usage_scanner_ = std::make_unique<UsageScanner>(*log_, state_, accounting_, *applied_, *reader_);
   RANGEFS_RETURN_IF_ERROR(pipeline_->start());
-  while (usage_scanner_->charge_files()) {
-  }
+  usage_scanner_->charge_all_files();
   if (options_.has_threads) usage_scanner_->start_thread();
   if (options_.role == StoreRole::kStandalone) {
     record_epoch_id();
@@ -151,7 +151,7 @@ SpaceUsage LogStoreImpl::get_space_usage() const {
 }
 
 void LogStoreImpl::prefetch_range(FileId file_id, uint64_t offset, size_t length,
-                                  std::function<void()> callback) {
+                                  std::function<void(bool has_failed)> callback) {
   pipeline_->prefetch_range({file_id, {offset, length}, std::move(callback)});
 }
 
@@ -176,11 +176,22 @@ StoreResult<FileMetadata> LogStoreImpl::check_data_change(const Lock& lock, File
   return file;
 }
 
-StoreResult<void> LogStoreImpl::check_space_to_trim(const Lock& lock) const {
-  if (lock.is_out_of_space() && pipeline_->get_space().is_overcommitted()) {
-    return tl::make_unexpected(StoreError::kNoSpace);
-  }
+StoreResult<void> LogStoreImpl::check_last_space(const Lock& lock) const {
+  const SpaceMonitor& space = pipeline_->get_space();
+  if (!space.is_overcommitted()) return {};
+  return tl::make_unexpected(lock.is_out_of_space() ? StoreError::kNoSpace
+                                                    : StoreError::kWouldBlock);
+}
+
+StoreResult<void> LogStoreImpl::check_space_for_rows() const {
+  const SpaceMonitor& space = pipeline_->get_space();
+  if (space.refuses_growth()) return tl::make_unexpected(StoreError::kNoSpace);
+  if (space.must_rows_wait()) return tl::make_unexpected(StoreError::kWouldBlock);
   return {};
+}
+
+void LogStoreImpl::count_pending_row(const Lock& lock, size_t size) {
+  pipeline_->get_space().add_pending_row(lock.get_next_position(), size);
 }
 
 StoreResult<LogPosition> LogStoreImpl::deallocate_range(FileId file_id, DataExtent range,
@@ -190,7 +201,7 @@ StoreResult<LogPosition> LogStoreImpl::deallocate_range(FileId file_id, DataExte
   RANGEFS_RETURN_IF_ERROR(file);
   range.length = std::min(range.length, file->size - std::min(file->size, range.offset));
   if (range.length == 0) return get_last_position();
-  RANGEFS_RETURN_IF_ERROR(check_space_to_trim(lock));
+  RANGEFS_RETURN_IF_ERROR(check_last_space(lock));
   // The rest of the last block holds zeros, so that block can be freed too.
   if (range.offset + range.length == file->size) {
     range.length = round_up_to_block(file->size) - range.offset;
@@ -208,7 +219,7 @@ StoreResult<LogPosition> LogStoreImpl::deallocate_range(FileId file_id, DataExte
 
 StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offset,
                                                   std::string_view data, const CallRecord* call,
-                                                  const WriteTimes* times) {
+                                                  const WriteTimes* times, WriteTicket ticket) {
   if (data.size() > log_->get_file().get_max_write_size()) {
     return tl::make_unexpected(StoreError::kInvalid);
   }
@@ -242,7 +253,7 @@ StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offse
       applied_->damage.has_damage({file_id})) {
     return tl::make_unexpected(StoreError::kIo);
   }
-  if (!pipeline_->admit_write(lock, file_id, {offset, data.size()}))
+  if (!pipeline_->admit_write(lock, ticket, data.size()))
     return tl::make_unexpected(StoreError::kWouldBlock);
 
   const uint64_t previous_size = file->size;

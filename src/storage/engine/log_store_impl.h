@@ -26,7 +26,8 @@ class LogStoreImpl final : public LogStore {
                                         const CallRecord* call = nullptr) override;
   StoreResult<LogPosition> rename_entry(FileId source_directory_id, std::string_view source_name,
                                         FileId target_directory_id, std::string_view target_name,
-                                        const CallRecord* call = nullptr) override;
+                                        const CallRecord* call = nullptr,
+                                        bool frees_replaced_file = false) override;
   void delete_orphan(FileId file_id) override;
   StoreResult<LogPosition> update_metadata(FileId file_id, const MetadataUpdate& update,
                                            const CallRecord* call = nullptr) override;
@@ -37,10 +38,11 @@ class LogStoreImpl final : public LogStore {
   void set_quota_exemption(FileId orphan_id, bool is_exempt) override;
   std::vector<FileId> take_blocking_orphans() override;
   void prefetch_range(FileId file_id, uint64_t offset, size_t length,
-                      std::function<void()> callback) override;
+                      std::function<void(bool has_failed)> callback) override;
   StoreResult<LogPosition> write_file(FileId file_id, uint64_t offset, std::string_view data,
                                       const CallRecord* call = nullptr,
-                                      const WriteTimes* times = nullptr) override;
+                                      const WriteTimes* times = nullptr,
+                                      WriteTicket ticket = kNoWriteTicket) override;
   [[nodiscard]] bool has_ancestor(LogPosition position) const override {
     return log_->has_ancestor(position);
   }
@@ -159,9 +161,11 @@ class LogStoreImpl final : public LogStore {
   void call_when_writable(std::function<void()> callback) override {
     log_->call_when_writable(std::move(callback));
   }
-  void queue_write(FileId file_id, DataExtent range, std::function<void()> callback) override {
-    pipeline_->queue_write(file_id, range, std::move(callback));
+  void queue_write(WriteTicket& ticket, uint64_t byte_count,
+                   std::function<void()> callback) override {
+    pipeline_->queue_write(ticket, byte_count, std::move(callback));
   }
+  void end_reservation(WriteTicket ticket) override { pipeline_->end_reservation(ticket); }
   void stop() override {
     usage_scanner_->request_stop();
     pipeline_->stop();
@@ -173,7 +177,10 @@ class LogStoreImpl final : public LogStore {
            (task == StoreTask::kPrefetch && snapshot_tasks_.run_task()) ||
            (task == StoreTask::kCheckpoint && usage_scanner_->run_step());
   }
-  IoResult<> promote(uint64_t epoch) override { return log_->promote(epoch); }
+  IoResult<> promote(uint64_t epoch) override {
+    usage_scanner_->charge_all_files();
+    return log_->promote(epoch);
+  }
   void set_replicated_position(LogPosition position) override {
     log_->set_commit_positions(position, 0);
   }
@@ -218,7 +225,11 @@ class LogStoreImpl final : public LogStore {
   /// The file, if it is regular and the store accepts mutations.
   [[nodiscard]] StoreResult<FileMetadata> check_data_change(const Lock& lock, FileId file_id) const;
   /// For a truncation or deallocation that keeps part of a file, and so may take new blocks.
-  [[nodiscard]] StoreResult<void> check_space_to_trim(const Lock& lock) const;
+  /// For a change that takes little space and must work on a full disk: a truncation, a
+  /// deallocation or a larger ACL. It is refused only if a deletion might no longer free space.
+  [[nodiscard]] StoreResult<void> check_last_space(const Lock& lock) const;
+  /// For a new name, or larger extended attributes.
+  [[nodiscard]] StoreResult<void> check_space_for_rows() const;
   /// Logs and clears `operations_`. Returns a position that never becomes durable if the store
   /// does not accept mutations.
   LogPosition commit_operations(Lock& lock, const CallRecord* call = nullptr);
@@ -238,6 +249,8 @@ class LogStoreImpl final : public LogStore {
   [[nodiscard]] StoreResult<std::optional<std::string>> plan_extension_row(
       const Lock& lock, const FileAcls& previous_acls, const FileMetadata& updated,
       const MetadataUpdate& update) const;
+  /// Counts a row of `size` bytes, which the next mutation puts, until that is applied.
+  void count_pending_row(const Lock& lock, size_t size);
   /// Encodes `file`, and the result of `plan_extension_row`.
   void put_file(const FileMetadata& file, const std::optional<std::string>& extension_row);
 

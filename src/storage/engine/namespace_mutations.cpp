@@ -39,7 +39,7 @@ StoreResult<FileMetadata> LogStoreImpl::check_new_name(const Lock& lock, FileId 
   const auto link = state_.files.find_entry(directory_id, name);
   if (link) return tl::make_unexpected(StoreError::kExists);
   if (link.error() != StoreError::kNotFound) return tl::make_unexpected(link.error());
-  if (pipeline_->get_space().refuses_growth()) return tl::make_unexpected(StoreError::kNoSpace);
+  RANGEFS_RETURN_IF_ERROR(check_space_for_rows());
   return get_metadata(directory_id);
 }
 
@@ -119,6 +119,7 @@ StoreResult<CreatedFile> LogStoreImpl::create_file(FileId directory_id, std::str
   operations_.put_value(make_file_key(directory_id, lock.get_next_position()),
                         EntryRow{metadata.file_id, name});
   operations_.put_metadata(*directory);
+  count_pending_row(lock, operations_.get_bytes().size());
   CallRecord creation = call != nullptr ? *call : CallRecord{};
   creation.result = metadata.file_id;
   return CreatedFile{metadata, commit_operations(lock, call != nullptr ? &creation : nullptr)};
@@ -147,6 +148,7 @@ StoreResult<LogPosition> LogStoreImpl::link_file(FileId file_id, FileId director
   operations_.put_value(make_file_key(directory_id, lock.get_next_position()),
                         EntryRow{file_id, name});
   operations_.put_metadata(*directory);
+  count_pending_row(lock, operations_.get_bytes().size());
   return commit_operations(lock, call);
 }
 
@@ -168,11 +170,9 @@ StoreResult<LogPosition> LogStoreImpl::remove_entry(FileId directory_id, std::st
   return commit_operations(lock, call);
 }
 
-StoreResult<LogPosition> LogStoreImpl::rename_entry(FileId source_directory_id,
-                                                    std::string_view source_name,
-                                                    FileId target_directory_id,
-                                                    std::string_view target_name,
-                                                    const CallRecord* call) {
+StoreResult<LogPosition> LogStoreImpl::rename_entry(
+    FileId source_directory_id, std::string_view source_name, FileId target_directory_id,
+    std::string_view target_name, const CallRecord* call, bool frees_replaced_file) {
   Lock lock{*log_};
   if (!lock.is_primary()) return tl::make_unexpected(StoreError::kIo);
   const auto target_link = state_.files.find_entry(target_directory_id, target_name);
@@ -211,7 +211,10 @@ StoreResult<LogPosition> LogStoreImpl::rename_entry(FileId source_directory_id,
     }
     RANGEFS_RETURN_IF_ERROR(check_removable(target_link->file_id));
   }
-  RANGEFS_RETURN_IF_ERROR(state_.quotas.check_rename(*file, target_directory_id));
+  const bool is_freed = frees_replaced_file && replaced_file && replaced_file->link_count == 1;
+  RANGEFS_RETURN_IF_ERROR(state_.quotas.check_rename(
+      *file, target_directory_id,
+      is_freed ? QuotaUsage{replaced_file->space_used, 1} : QuotaUsage{}));
 
   const Timestamp now = get_current_time();
   if (is_directory(*file)) {
@@ -255,7 +258,7 @@ StoreResult<LogPosition> LogStoreImpl::update_metadata(FileId file_id, const Met
   mark_changed(lock, now, *file);
   if (update.size) file->modify_time = now;
   const bool is_shortened = update.size && *update.size < file->size;
-  if (is_shortened && *update.size > 0) RANGEFS_RETURN_IF_ERROR(check_space_to_trim(lock));
+  if (is_shortened && *update.size > 0) RANGEFS_RETURN_IF_ERROR(check_last_space(lock));
   if (update.uid) RANGEFS_RETURN_IF_ERROR(state_.quotas.check_owner_change(*file, *update.uid));
   const FileMetadata previous = *file;
   apply_update(update, *file);
@@ -267,6 +270,7 @@ StoreResult<LogPosition> LogStoreImpl::update_metadata(FileId file_id, const Met
                               *file, operations_);
   }
   put_file(*file, *extension_row);
+  if (*extension_row) count_pending_row(lock, (*extension_row)->size());
   if (is_shortened) operations_.truncate_data(file_id, file->size);
   const LogPosition position = commit_operations(lock, call);
   if (is_shortened) accounting_.complete_erasure(lock, file_id);

@@ -268,13 +268,16 @@ StoreResult<void> QuotaTable::check_link(const FileMetadata& file, FileId direct
   return tl::make_unexpected(StoreError::kCrossVolume);
 }
 
-StoreResult<void> QuotaTable::check_rename(const FileMetadata& file, FileId directory_id) {
+StoreResult<void> QuotaTable::check_rename(const FileMetadata& file, FileId directory_id,
+                                           QuotaUsage freed) {
   if (file.type == FileType::kDirectory) {
     if (find_trees(file.parent_id) == find_trees(directory_id)) return {};
     return tl::make_unexpected(StoreError::kCrossVolume);
   }
   if (file.link_count > 1) return check_link(file, directory_id);
-  return check_tree_entry(file, directory_id);
+  return check_limits(
+      list_entered_trees(file.file_id, directory_id), std::nullopt,
+      {file.space_used - std::min(file.space_used, freed.byte_count), 1 - freed.file_count});
 }
 
 }  // namespace rangefs

@@ -45,7 +45,7 @@ class QuotaTable {
   StoreResult<void> check_link(const FileMetadata& file, FileId directory_id);
   /// Also fails as `check_link` does for a file with several links, and with kCrossVolume for a
   /// directory that would enter or leave a tree.
-  StoreResult<void> check_rename(const FileMetadata& file, FileId directory_id);
+  StoreResult<void> check_rename(const FileMetadata& file, FileId directory_id, QuotaUsage freed);
 
   [[nodiscard]] uint64_t get_generation() const { return generation_; }
   [[nodiscard]] bool is_charging_files() const { return is_charging_files_; }

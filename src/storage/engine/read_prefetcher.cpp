@@ -43,8 +43,7 @@ void ReadPrefetcher::queue_read(Read read) {
 
 void ReadPrefetcher::queue_single_read(Read read) {
   queue_.queue_task([this, read = std::move(read)] {
-    load_range_(read.file_id, read.extent.offset, read.extent.length);
-    complete_read(read);
+    complete_read(read, !load_range_(read.file_id, read.extent.offset, read.extent.length));
   });
 }
 
@@ -65,16 +64,16 @@ void ReadPrefetcher::load_batch(std::span<Read> reads) {
   for (size_t index = 0; index < reads.size(); ++index) {
     const auto first = std::exchange(end, end + path_counts[index]);
     if (first != end && std::all_of(first, end, std::mem_fn(&TreePath::is_intact))) {
-      complete_read(reads[index]);
+      complete_read(reads[index], /*has_failed=*/false);
     } else {
       queue_single_read(std::move(reads[index]));
     }
   }
 }
 
-void ReadPrefetcher::complete_read(const Read& read) {
+void ReadPrefetcher::complete_read(const Read& read, bool has_failed) {
   --read_count_;
-  read.callback();
+  read.callback(has_failed);
 }
 
 }  // namespace rangefs

@@ -13,10 +13,10 @@ class ReadPrefetcher {
   struct Read {
     FileId file_id = 0;
     DataExtent extent;
-    std::function<void()> callback;
+    std::function<void(bool has_failed)> callback;
   };
   /// See `DataReader::load_range`.
-  using RangeLoader = std::function<void(FileId, uint64_t offset, size_t length)>;
+  using RangeLoader = std::function<bool(FileId, uint64_t offset, size_t length)>;
 
   /// `state` must outlive the prefetcher.
   ReadPrefetcher(AppliedState& state, RangeLoader load_range, bool has_threads);
@@ -32,7 +32,7 @@ class ReadPrefetcher {
   /// For a read that is large, or may need a repair.
   void queue_single_read(Read read);
   void load_batch(std::span<Read> reads);
-  void complete_read(const Read& read);
+  void complete_read(const Read& read, bool has_failed);
 
   AppliedState& state_;
   const RangeLoader load_range_;

@@ -256,19 +256,20 @@ uint64_t StorePipeline::compute_commit_headroom(const LogWriter::Lock& /*lock*/)
       std::max(log_.get_durable_position(), log_.get_local_durable_position()));
 }
 
-bool StorePipeline::admit_write(LogWriter::Lock& lock, FileId file_id, DataExtent range) {
-  if (!write_queue_.may_write(file_id, range) || compute_commit_headroom(lock) == 0) {
+bool StorePipeline::admit_write(LogWriter::Lock& lock, WriteTicket ticket, uint64_t byte_count) {
+  if (!write_queue_.may_write(ticket) || compute_commit_headroom(lock) == 0) {
     ++refused_write_count_;
     return false;
   }
   if (!lock.admit_write()) return false;
-  write_queue_.complete_write(file_id, range);
-  commit_window_.add_write(lock.get_next_position(), range.length);
+  write_queue_.end_reservation(ticket);
+  commit_window_.add_write(lock.get_next_position(), byte_count);
   return true;
 }
 
-void StorePipeline::queue_write(FileId file_id, DataExtent range, std::function<void()> callback) {
-  write_queue_.queue_write(file_id, range, std::move(callback));
+void StorePipeline::queue_write(WriteTicket& ticket, uint64_t byte_count,
+                                std::function<void()> callback) {
+  write_queue_.queue_write(ticket, byte_count, std::move(callback));
   admission_worker_.wake();
 }
 

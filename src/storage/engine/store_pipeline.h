@@ -39,8 +39,9 @@ class StorePipeline {
   /// Blocks until every earlier mutation is applied. Without threads, runs the necessary tasks.
   IoResult<> wait_until_applied();
   /// Whether the write may be logged now. Counts a refusal.
-  [[nodiscard]] bool admit_write(LogWriter::Lock& lock, FileId file_id, DataExtent range);
-  void queue_write(FileId file_id, DataExtent range, std::function<void()> callback);
+  [[nodiscard]] bool admit_write(LogWriter::Lock& lock, WriteTicket ticket, uint64_t byte_count);
+  void queue_write(WriteTicket& ticket, uint64_t byte_count, std::function<void()> callback);
+  void end_reservation(WriteTicket ticket) { write_queue_.end_reservation(ticket); }
   void prefetch_range(ReadPrefetcher::Read read);
   void yield_to_requests() const;
   [[nodiscard]] StoreStatistics get_statistics();

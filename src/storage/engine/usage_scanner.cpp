@@ -30,6 +30,7 @@ void UsageScanner::start_thread() {
 // A mutation charges its own files, so the list needs only those that exist when a generation
 // begins.
 bool UsageScanner::charge_files() {
+  const std::lock_guard charge_lock{charge_mutex_};
   {
     const LogWriter::Lock lock{log_};
     QuotaTable& quotas = state_.quotas;
@@ -48,6 +49,11 @@ bool UsageScanner::charge_files() {
   }
   uncharged_ids_ = state_.files.find_files([](const FileMetadata&) { return true; });
   return true;
+}
+
+void UsageScanner::charge_all_files() {
+  while (charge_files()) {
+  }
 }
 
 bool UsageScanner::begin_search() {

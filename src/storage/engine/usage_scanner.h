@@ -8,7 +8,7 @@ namespace rangefs {
 
 /// The background work of quotas, in steps that hold the log's lock briefly: it charges the
 /// existing files to a new quota, and counts the blocks of the files in the UncountedFilesRow.
-/// One thread runs the steps. `wake` and `request_stop` are thread-safe.
+/// One thread runs the steps. `wake`, `request_stop` and `charge_all_files` are thread-safe.
 class UsageScanner {
  public:
   /// The references must outlive the scanner.
@@ -21,9 +21,10 @@ class UsageScanner {
   void wake() { worker_.wake(); }
   void request_stop() { worker_.request_stop(); }
 
-  /// These return whether there was anything to do.
+  /// Returns whether there was anything to do.
   bool run_step() { return charge_files() || count_blocks(); }
-  bool charge_files();
+  /// Returns when the usage of every quota is exact.
+  void charge_all_files();
 
  private:
   struct Search {
@@ -32,6 +33,7 @@ class UsageScanner {
     BlockSet blocks;
   };
 
+  bool charge_files();
   bool count_blocks();
   /// Starts `search_` unless there is nothing to count yet.
   bool begin_search();
@@ -42,6 +44,7 @@ class UsageScanner {
   AppliedState& applied_;
   DataReader& reader_;
 
+  std::mutex charge_mutex_;        ///< For the next two members.
   uint64_t quota_generation_ = 0;  ///< For which `uncharged_ids_` were listed.
   std::vector<FileId> uncharged_ids_;
   std::vector<FileId> uncounted_ids_;  ///< Descending.

@@ -10,36 +10,27 @@ constexpr uint64_t kWriteOverheadBytes = 256;
 
 }  // namespace
 
-WriteQueue::Reservations::iterator WriteQueue::find_reservation(FileId file_id, DataExtent range) {
-  const auto entry = reservations_.lower_bound({file_id, range.offset + range.length});
-  const bool is_found = entry != reservations_.end() && entry->first.first == file_id &&
-                        entry->second.range.offset <= range.offset;
-  return is_found ? entry : reservations_.end();
-}
-
-bool WriteQueue::may_write(FileId file_id, DataExtent range) {
+bool WriteQueue::may_write(WriteTicket ticket) {
   if (is_idle()) return true;
   const std::lock_guard lock{mutex_};
-  return waiters_.empty() || find_reservation(file_id, range) != reservations_.end();
+  return waiters_.empty() || reservations_.contains(ticket) ||
+         (ticket != kNoWriteTicket && ticket < waiters_.begin()->first);
 }
 
-void WriteQueue::complete_write(FileId file_id, DataExtent range) {
-  if (is_idle()) return;
+void WriteQueue::end_reservation(WriteTicket ticket) {
+  if (ticket == kNoWriteTicket) return;
   const std::lock_guard lock{mutex_};
-  const auto entry = reservations_.find({file_id, range.offset + range.length});
-  if (entry != reservations_.end()) reservations_.erase(entry);
+  reservations_.erase(ticket);
   update_entry_count();
 }
 
-void WriteQueue::queue_write(FileId file_id, DataExtent range, std::function<void()> callback) {
+void WriteQueue::queue_write(WriteTicket& ticket, uint64_t byte_count,
+                             std::function<void()> callback) {
   const std::lock_guard lock{mutex_};
   if (is_closed_) return;
-  uint64_t arrival_number = arrival_count_++;
-  if (const auto entry = find_reservation(file_id, range); entry != reservations_.end()) {
-    arrival_number = entry->second.arrival_number;
-    reservations_.erase(entry);
-  }
-  waiters_.emplace(arrival_number, Waiter{file_id, range, std::move(callback)});
+  if (ticket == kNoWriteTicket) ticket = ++last_ticket_;
+  reservations_.erase(ticket);
+  waiters_.emplace(ticket, Waiter{byte_count + kWriteOverheadBytes, std::move(callback)});
   update_entry_count();
 }
 
@@ -50,15 +41,12 @@ bool WriteQueue::wake_writers(uint64_t headroom_bytes) {
   absl::erase_if(reservations_,
                  [&](const auto& entry) { return entry.second.end_round <= round_count_; });
   uint64_t reserved_bytes = 0;
-  for (const auto& [key, reservation] : reservations_) {
-    reserved_bytes += reservation.range.length + kWriteOverheadBytes;
-  }
+  for (const auto& [ticket, reservation] : reservations_) reserved_bytes += reservation.byte_count;
   const bool has_work = headroom_bytes > 0 && !waiters_.empty();
   for (; !waiters_.empty() && reserved_bytes < headroom_bytes; waiters_.erase(waiters_.begin())) {
-    auto& [arrival_number, waiter] = *waiters_.begin();
-    reservations_.insert({{waiter.file_id, waiter.range.offset + waiter.range.length},
-                          {waiter.range, arrival_number, round_count_ + kReservationRoundCount}});
-    reserved_bytes += waiter.range.length + kWriteOverheadBytes;
+    auto& [ticket, waiter] = *waiters_.begin();
+    reservations_[ticket] = {waiter.byte_count, round_count_ + kReservationRoundCount};
+    reserved_bytes += waiter.byte_count;
     callbacks.push_back(std::move(waiter.callback));
   }
   update_entry_count();

@@ -78,8 +78,14 @@ class LogFile::Window {
 
   IoResult<std::shared_ptr<char>> read_range(uint64_t log_offset, size_t size) {
     if (log_offset < start_offset_ || log_offset + size > end_offset_) {
-      buffer_ = pool_->take_buffer();
-      RANGEFS_RETURN_IF_ERROR(log_.read_blocks(log_offset, {buffer_.get(), window_size_}));
+      // An unreadable block fails only the reads that need it.
+      if (log_offset < failed_end_offset_) return read_exact_range(log_offset, size);
+      std::shared_ptr<char> buffer = pool_->take_buffer();
+      if (!log_.read_blocks(log_offset, {buffer.get(), window_size_})) {
+        failed_end_offset_ = log_offset + window_size_;
+        return read_exact_range(log_offset, size);
+      }
+      buffer_ = std::move(buffer);
       start_offset_ = log_offset;
       end_offset_ = log_offset + window_size_;
     }
@@ -87,12 +93,19 @@ class LogFile::Window {
   }
 
  private:
+  IoResult<std::shared_ptr<char>> read_exact_range(uint64_t log_offset, size_t size) const {
+    std::shared_ptr<char> buffer = allocate_aligned_buffer(size);
+    RANGEFS_RETURN_IF_ERROR(log_.read_blocks(log_offset, {buffer.get(), size}));
+    return buffer;
+  }
+
   const LogFile& log_;
   const size_t window_size_;
   const std::shared_ptr<LogBufferPool> pool_;
   std::shared_ptr<char> buffer_;
   uint64_t start_offset_ = 0;
   uint64_t end_offset_ = 0;
+  uint64_t failed_end_offset_ = 0;  ///< Of the last window that could not be read whole.
 };
 
 uint64_t LogFile::get_copy_distance() const {
@@ -263,12 +276,18 @@ IoResult<uint64_t> LogFile::visit_frames(const LogAnchor& anchor,
   LogCursor cursor = anchor.cursor;
   while (log_offset < limit_offset) {
     auto frame = read_frame(window, log_offset, cursor, 0);
-    RANGEFS_RETURN_IF_ERROR(frame);
-    if (!*frame) {
+    if (!frame || !*frame) {
       if (is_replay) RANGEFS_RETURN_IF_ERROR(check_log_end(log_offset, limit_offset));
-      frame = read_frame(window, log_offset, cursor, get_copy_distance());
-      RANGEFS_RETURN_IF_ERROR(frame);
-      if (!*frame) return log_offset;
+      auto copy = read_frame(window, log_offset, cursor, get_copy_distance());
+      // An acknowledged frame has a copy or is before the mark, so one unreadable block is
+      // harmless.
+      if (!frame &&
+          (!copy || (!*copy && !(is_replay && decode_mark(disk_.read_log_mark_copy()))))) {
+        return make_io_error(frame.error().kind, "the log is unreadable at byte {}: {}",
+                             log_offset % capacity_, frame.error().message);
+      }
+      if (!copy || !*copy) return log_offset;
+      frame = std::move(copy);
       if (is_replay && !disk_.is_read_only()) RANGEFS_RETURN_IF_ERROR(write_frame(**frame));
     }
     cursor = (*frame)->last;
@@ -324,8 +343,8 @@ IoResult<> LogFile::check_log_end(uint64_t log_offset, uint64_t limit_offset) co
   Window window{*this};
   for (uint64_t offset = log_offset + kBlockSize; offset < limit_offset; offset += kBlockSize) {
     const auto data = window.read_range(offset, kBlockSize);
-    RANGEFS_RETURN_IF_ERROR(data);
-    if (decode_header(data->get(), offset)) return make_error(offset);
+    if (!data && !mark_offset) return tl::make_unexpected(data.error());
+    if (data && decode_header(data->get(), offset)) return make_error(offset);
   }
   return {};
 }

@@ -152,17 +152,19 @@ class RecordLoad {
     return repeats;
   }
 
-  void continue_request(TimePoint start_time, RecordAddress record) {
+  void continue_request(TimePoint start_time, RecordAddress record,
+                        WriteTicket ticket = kNoWriteTicket) {
     std::array<char, kRecordSize> buffer{};
     const std::span data{buffer.data(), settings_.record_size};
-    const auto retry = [&]() -> std::function<void()> {
-      return [this, start_time, record] { continue_request(start_time, record); };
-    };
     while (!settings_.skips_reads) {
       if (const auto read = store_.read_file(record.file_id, record.offset, data); !read) {
         RANGEFS_CHECK(read.error() == StoreError::kWouldBlock);
         ++cold_count_;
-        return store_.prefetch_range(record.file_id, record.offset, data.size(), retry());
+        return store_.prefetch_range(record.file_id, record.offset, data.size(),
+                                     [this, start_time, record, ticket](bool has_failed) {
+                                       RANGEFS_CHECK(!has_failed);
+                                       continue_request(start_time, record, ticket);
+                                     });
       }
       if (writes_records_) break;
       if (!finish_request(start_time)) return;
@@ -170,11 +172,15 @@ class RecordLoad {
       record = draw_record(settings_);
     }
     data[0] = 'u';
-    const auto position =
-        store_.write_file(record.file_id, record.offset, {data.data(), data.size()});
+    const auto position = store_.write_file(record.file_id, record.offset,
+                                            {data.data(), data.size()}, nullptr, nullptr, ticket);
     if (!position) {
       RANGEFS_CHECK(position.error() == StoreError::kWouldBlock);
-      return store_.queue_write(record.file_id, {record.offset, data.size()}, retry());
+      const auto queued_ticket = std::make_shared<WriteTicket>(ticket);
+      return store_.queue_write(*queued_ticket, data.size(),
+                                [this, start_time, record, queued_ticket] {
+                                  continue_request(start_time, record, *queued_ticket);
+                                });
     }
     store_.call_when_durable(*position, [this, start_time] {
       if (finish_request(start_time)) continue_request(BootClock::now(), draw_record(settings_));

@@ -51,11 +51,10 @@ void run_in_child(const std::function<void()>& run) {
 }
 
 void write_blocking(LogStore& store, RecordAddress record, std::string_view data) {
-  while (!store.write_file(record.file_id, record.offset, data)) {
+  WriteTicket ticket = kNoWriteTicket;
+  while (!store.write_file(record.file_id, record.offset, data, nullptr, nullptr, ticket)) {
     RANGEFS_CHECK(!store.get_statistics().is_out_of_space);
-    wait_for_callback([&](auto callback) {
-      store.queue_write(record.file_id, {record.offset, data.size()}, callback);
-    });
+    wait_for_callback([&](auto callback) { store.queue_write(ticket, data.size(), callback); });
   }
 }
 

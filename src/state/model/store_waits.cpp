@@ -1,0 +1,28 @@
+#include "state/model/store_waits.h"
+
+namespace rangefs {
+
+Status wait_for_data(Compound& compound, FileId file_id, DataExtent range) {
+  auto& has_load_failed = compound.progress.has_load_failed;
+  if (has_load_failed && *has_load_failed) return Status::kIo;
+  if (!try_reserve_memory(compound)) return Status::kDelay;
+  has_load_failed = std::make_shared<std::atomic<bool>>(false);
+  compound.get_store().prefetch_range(
+      file_id, range.offset, range.length,
+      [has_load_failed, wake = make_wake_callback(compound)](bool has_failed) {
+        *has_load_failed = has_failed;
+        wake();
+      });
+  return kSuspended;
+}
+
+NfsResult<LogPosition> queue_if_blocked(Compound& compound, Store& store,
+                                        const StoreResult<LogPosition>& result,
+                                        uint64_t byte_count) {
+  if (result || result.error() != StoreError::kWouldBlock) return convert_result(result);
+  if (!try_reserve_memory(compound)) return Failure{Status::kDelay};
+  store.queue_write(compound.progress.write_ticket, byte_count, make_wake_callback(compound));
+  return Failure{kSuspended};
+}
+
+}  // namespace rangefs
