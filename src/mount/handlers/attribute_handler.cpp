@@ -266,6 +266,7 @@ void AttributeHandler::set_attributes(fuse_req_t request, fuse_ino_t node_id, st
   inode.kernel_size.record_absence_of_writes();
   coherence_.record_locked_request(inode, inode.writable_files.get_any_file(),
                                    changes.size.value_or(0));
+  inode.resize_start_time = BootClock::now();
   inode.kernel_size.set_resizing(changes.size.has_value());
   const auto callback = [=, this, &inode](client::Result<client::Attributes> result) {
     inode.kernel_size.set_resizing(false);

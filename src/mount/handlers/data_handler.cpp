@@ -52,6 +52,9 @@ void DataHandler::allocate_range(fuse_req_t request, fuse_ino_t node_id, int mod
   const client::File file = files_.get_handle(info).file;
   const client::Range range{static_cast<uint64_t>(offset), static_cast<uint64_t>(length)};
   coherence_.record_locked_request(inode, file, extends_file ? range.offset + range.length : 0);
+  const bool may_change_file =
+      zeroes_range || range.offset + range.length > inode.kernel_size.get_latest();
+  inode.resize_start_time = may_change_file ? BootClock::now() : TimePoint::max();
   inode.kernel_size.set_resizing(extends_file);
   const auto reply = [=, this, &inode](const client::Result<void>& result) {
     if (extends_file && result) inode.kernel_size.record_write(range.offset + range.length);
@@ -94,6 +97,7 @@ void DataHandler::copy_range(fuse_req_t request, fuse_ino_t source_node_id, off_
   }
   const client::File file = files_.get_handle(info).file;
   coherence_.record_locked_request(inode, file, offset);
+  inode.resize_start_time = BootClock::now();
   inode.kernel_size.set_resizing(true);
   const auto start = [&](std::function<bool()> may_send, client::Callback<uint64_t> callback) {
     file.copy_async(files_.get_handle(source_info).file,

@@ -21,6 +21,9 @@ constexpr Duration kInodeLockTimeout = std::chrono::seconds{1};
 constexpr size_t kMaxStartedUpdateCount = 32;
 constexpr Duration kMinMonitorInterval = std::chrono::milliseconds{10};
 constexpr Duration kMaxMonitorInterval = std::chrono::milliseconds{250};
+/// A truncation that takes this much longer than a refresh can be waiting for another mount, whose
+/// own truncation waits for this one.
+constexpr Duration kResizeTimeout = std::chrono::milliseconds{50};
 /// A write-back that delays an update for this long can be waiting for a stopped client.
 constexpr Duration kWriteBackTimeout = std::chrono::seconds{1};
 
@@ -676,10 +679,10 @@ void CacheCoherence::start_attempt(const UpdatePointer& running, int deferral_co
         running, deferral_count < kMaxDeferralCount ? &is_deferred : nullptr, is_applied);
     if (running->update.has_stale_size) start_barrier(*inode);
     const std::lock_guard lock(mutex_);
-    // A file needs only one deferred update, unless grants may already be waiting for this one.
+    // A file needs only one deferred update, unless a writer or grants may wait for this one.
     running->is_deferred =
         is_deferred &&
-        (slow_updates_.contains(running) ||
+        (slow_updates_.contains(running) || running->update.has_waiting_writer ||
          std::none_of(slow_updates_.begin(), slow_updates_.end(), [&](const UpdatePointer& other) {
            return other->is_deferred && other->is_size_stale && other->update.file.inode == inode;
          }));
@@ -691,8 +694,12 @@ void CacheCoherence::start_attempt(const UpdatePointer& running, int deferral_co
                                inode->kernel_size.may_have_undone_refresh();
     if (!is_done || !(running->is_deferred || may_be_undone))
       return finish_update(running, is_done);
-    mark_update_slow(running);
-    record_progress(running, [&] { running->is_awaiting_inode_lock = true; });
+    if (!running->update.has_waiting_writer) mark_update_slow(running);
+    record_progress(running, [&] {
+      running->is_awaiting_inode_lock = true;
+      if (deferral_count == 0)
+        running->first_attempt_duration = scheduler_.get_time() - running->update.creation_time;
+    });
     start_monitoring(running);
     KernelCache::LockedAction locked_action;
     if (running->is_deferred &&
@@ -733,12 +740,16 @@ bool CacheCoherence::is_stale_for(const RunningUpdate& running, const Waiter& wa
 void CacheCoherence::record_progress(const UpdatePointer& running,
                                      const std::function<void()>& change) {
   std::vector<Waiter> released;  // Complete without the mutex.
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (change) change();
   for (Waiter& waiter : std::exchange(running->stale_waiters, {})) {
     (is_stale_for(*running, waiter) ? running->stale_waiters : released)
         .push_back(std::move(waiter));
   }
+  const bool is_current = !running->is_size_stale && !running->are_pages_stale;
+  if (!is_current || !running->is_awaiting_inode_lock) return;
+  lock.unlock();
+  mark_update_slow(running);  // The round need not wait for that lock.
 }
 
 void CacheCoherence::start_monitoring(const UpdatePointer& running) {
@@ -769,7 +780,12 @@ void CacheCoherence::monitor_update(const UpdatePointer& running) {
   }
   const bool needs_probe = running->is_size_stale && age >= kListTimeout &&
                            std::ranges::any_of(running->stale_waiters, &Waiter::is_in_other_group);
+  const bool may_be_deadlocked =
+      running->is_awaiting_inode_lock && size.is_resizing() &&
+      inode->resize_start_time.load() <=
+          scheduler_.get_time() - kResizeTimeout - 2 * running->first_attempt_duration;
   lock.unlock();
+  if (may_be_deadlocked) mark_update_slow(running);
   if (needs_refresh) {
     scheduler_.submit_task(
         inode->node_id,

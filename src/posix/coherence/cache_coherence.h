@@ -123,6 +123,7 @@ class CacheCoherence {
     /// Wait only while it is stale, whichever process they belong to.
     std::vector<Waiter> stale_waiters{};
     bool is_awaiting_inode_lock = false;
+    Duration first_attempt_duration{};
     bool is_monitored = false;
     bool has_extra_refresh = false;              ///< One from `monitor_update` is pending.
     std::optional<uint64_t> bypassed_read_id{};  ///< Of the last drop from `monitor_update`.

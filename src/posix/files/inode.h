@@ -68,6 +68,9 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::atomic<uint64_t> refreshed_link_report_count = 0;
   LastAttributes last_attributes;
   KernelFileSize kernel_size;
+  /// While the size is being set: since when that call can have been waiting for other mounts to
+  /// take its change. `TimePoint::max()` if it changes nothing that they cache.
+  std::atomic<TimePoint> resize_start_time = TimePoint::max();
   /// Held by the KernelCache during a refresh, and while it opens the file for a write-back. That
   /// open makes the kernel discard the attributes in flight.
   mutable std::timed_mutex refresh_mutex;
