@@ -110,7 +110,11 @@ void AttributeHandler::get_attributes(fuse_req_t request, fuse_ino_t node_id,
   }
   if (inode->open_count == 0) {
     const auto leased = services_.listed_entries.find_attributes(inode->handle);
-    if (leased) return reply_attributes(request, *inode, *leased);
+    if (leased) {
+      return reply_file_attributes(
+          interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill), thread, inode,
+          *leased);
+    }
   }
   const client::Caller caller = credentials_.get_credentials(request);
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
@@ -132,9 +136,11 @@ void AttributeHandler::reply_file_attributes(InterruptMonitor::Ticket ticket, Th
     if (!interrupts_.finish_request(ticket)) return;
     if (!is_refreshed) return reply_attributes(ticket.request, *inode, attributes);
     inode->acls.record_report(attributes, BootClock::get_recent_time());
-    struct stat status = convert_attributes(*inode, attributes);
-    hide_link_count(ticket.request, *inode, attributes, status);
-    fuse_reply_attr(ticket.request, &status, 0);  // The refresh has overtaken it.
+    const struct stat status = convert_attributes(*inode, attributes);
+    // The kernel's copy is no older. Unless a refresh has overtaken this reply, it would take it.
+    if (services_.link_removals.must_hide_link_count(*inode, attributes, thread.thread_id))
+      KernelChannel::invalidate_attributes(inode->node_id);
+    fuse_reply_attr(ticket.request, &status, 0);
   };
   const auto is_current = [=] {
     return inode->kernel_size.is_exactly(attributes.size) &&

@@ -255,6 +255,24 @@ void LookupHandler::confirm_any_file(const std::shared_ptr<Lookup>& lookup,
 void LookupHandler::finish_lookup(const Lookup& lookup,
                                   const client::Result<DirectoryCache::Entry>& found,
                                   std::string link_target) {
+  const bool is_file = found && found->node.attributes.type == client::FileType::kRegular;
+  const auto file = is_file ? inodes_.find_inode(found->node.handle) : nullptr;
+  if (!file || !file->kernel_permissions.record_lookup(found->node.attributes))
+    return reply_lookup(lookup, found, std::move(link_target));
+  // The kernel discards this reply if another thread takes an older one first, and it checks a
+  // file's owner without a GETATTR.
+  const auto reply = [=, this] {
+    client_.call_after({}, [=, this] { reply_lookup(lookup, found, {}); });
+  };
+  kernel_cache_.submit_locked_task(
+      scheduler_, get_size_queue_id(file->node_id, lookup.ticket.serial_number), *file,
+      [=, this] { return kernel_cache_.refresh_permissions(*file); },
+      [reply](bool /*is_refreshed*/) { reply(); }, reply);
+}
+
+void LookupHandler::reply_lookup(const Lookup& lookup,
+                                 const client::Result<DirectoryCache::Entry>& found,
+                                 std::string link_target) {
   if (!interrupts_.finish_request(lookup.ticket)) return;
   // A removed directory was empty, but not one of a deleted snapshot.
   const bool is_in_snapshot = (*lookup.directory->directory_id & kSnapshotFileIdFlag) != 0;

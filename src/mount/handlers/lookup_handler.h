@@ -59,6 +59,8 @@ class LookupHandler {
   /// `link_target` is empty unless `found` is a symbolic link whose target has just been read.
   void finish_lookup(const Lookup& lookup, const client::Result<DirectoryCache::Entry>& found,
                      std::string link_target = {});
+  void reply_lookup(const Lookup& lookup, const client::Result<DirectoryCache::Entry>& found,
+                    std::string link_target);
   /// Replies with `found`, unless it is the source of the caller's rename, which has just moved.
   void reply_found_entry(fuse_req_t request, Inode& directory, const std::string& name,
                          const DirectoryCache::Entry& found, std::string link_target = {});

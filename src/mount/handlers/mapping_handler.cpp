@@ -103,7 +103,7 @@ void MappingHandler::drop_changed_pages(Inode& inode, client::Range range,
   };
   const auto finish = [next = std::move(next)](bool /*is_invalidated*/) { next(); };
   kernel_cache_.submit_locked_task(
-      scheduler_, inode, invalidate, finish, [=, this, node_id = inode.node_id] {
+      scheduler_, inode.node_id, inode, invalidate, finish, [=, this, node_id = inode.node_id] {
         scheduler_.submit_task(get_bypass_queue_id(node_id, /*serial=*/0), invalidate, finish);
       });
 }

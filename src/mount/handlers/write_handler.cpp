@@ -75,7 +75,8 @@ void WriteHandler::finish_write(const WritePointer& write, const client::Result<
   // writes would starve a refresh.
   if (!inode.is_mapped && inode.kernel_size.is_refreshing()) {
     return kernel_cache_.submit_locked_task(
-        scheduler_, inode, [] { return true; }, [reply](bool /*is_done*/) { reply(); }, reply);
+        scheduler_, inode.node_id, inode, [] { return true; },
+        [reply](bool /*is_done*/) { reply(); }, reply);
   }
   // Until the kernel has the new size, a write-back of the last page zeroes the new bytes in it.
   if (const uint64_t kernel_size = inode.kernel_size.get_latest();
@@ -156,7 +157,7 @@ void WriteHandler::write_with_unknown_flags(const WritePointer& write) {
     if (error_number != ERANGE) return finish_write(write, offset, /*may_be_append=*/true);
     // The repeated call has the new size as its offset if it is an append, and otherwise the same.
     kernel_cache_.submit_locked_task(
-        scheduler_, write->inode,
+        scheduler_, write->inode.node_id, write->inode,
         [this, file = write->inode.shared_from_this()] { return coherence_.refresh_file(*file); },
         [=](bool is_refreshed) { fail_write(write, is_refreshed ? EINTR : EIO); },
         [=] { fail_write(write, EINTR); });

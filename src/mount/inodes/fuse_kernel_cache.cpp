@@ -57,6 +57,11 @@ bool read_cached_status(const std::string& path, struct statx& status) {
   return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &status) == 0;
 }
 
+bool has_permissions(const struct statx& cached, const client::Attributes& attributes) {
+  return (cached.stx_mode & ALLPERMS) == attributes.mode && cached.stx_uid == attributes.uid &&
+         cached.stx_gid == attributes.gid;
+}
+
 }  // namespace
 
 FuseKernelCache::FuseKernelCache(client::Client& client, InodeTable& inodes,
@@ -160,13 +165,27 @@ bool FuseKernelCache::report_size(const Inode& inode) {
   });
 }
 
-void FuseKernelCache::submit_locked_task(Scheduler& scheduler, const Inode& inode,
+bool FuseKernelCache::refresh_permissions(Inode& inode) {
+  return call_with_path(inode, /*sets_size=*/false, [&](const std::string& path) {
+    for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+      struct statx cached {};
+      if (!read_cached_status(path + "-permissions", cached)) return false;
+      const client::Attributes reported = find_attempt(gettid())->reported;
+      if (!has_permissions(cached, reported)) continue;
+      inode.kernel_permissions.confirm_report(reported);
+      return true;
+    }
+    return false;
+  });
+}
+
+void FuseKernelCache::submit_locked_task(Scheduler& scheduler, QueueId queue_id, const Inode& inode,
                                          std::function<bool()> task,
                                          std::function<void(bool)> callback,
                                          const std::function<void()>& on_blocked) {
   const auto has_ended = std::make_shared<std::atomic<bool>>();
   watch_attempts(inode.handle, has_ended, on_blocked);
-  scheduler.submit_task(inode.node_id, std::move(task),
+  scheduler.submit_task(queue_id, std::move(task),
                         [has_ended, callback = std::move(callback)](bool result) {
                           if (!has_ended->exchange(true)) callback(result);
                         });
@@ -247,8 +266,7 @@ bool FuseKernelCache::look_up_file(Inode& inode, const std::string& path, bool* 
     // The next use of a file that is gone reports that.
     if (!read_cached_status(path, cached)) return find_attempt(gettid())->is_file_gone;
     const client::Attributes reported = find_attempt(gettid())->reported;
-    if (cached.stx_size == reported.size && (cached.stx_mode & ALLPERMS) == reported.mode &&
-        cached.stx_uid == reported.uid && cached.stx_gid == reported.gid &&
+    if (cached.stx_size == reported.size && has_permissions(cached, reported) &&
         (cached.stx_nlink > 0 || reported.link_count == 0)) {
       inode.kernel_permissions.confirm_report(reported);
       return true;

@@ -48,11 +48,15 @@ class FuseKernelCache final : public KernelCache {
   /// takes it before it waits for the file's locked pages. Must be a task in such a queue too.
   bool report_size(const Inode& inode);
 
-  /// Submits `task` to the file's queue, for a request whose caller holds the inode's lock. After
-  /// an eviction, a task there waits for the root directory's lock, whose holder can wait for that
-  /// inode. Calls `callback` with the result, or else `on_blocked` once that may have happened.
-  void submit_locked_task(Scheduler& scheduler, const Inode& inode, std::function<bool()> task,
-                          std::function<void(bool)> callback,
+  /// Gives the kernel the current mode and owner of a regular file. Must be a task in such a queue
+  /// too.
+  bool refresh_permissions(Inode& inode);
+
+  /// Submits `task` for a request whose caller can hold a kernel lock. After an eviction, a task of
+  /// the file waits for the root directory's lock, whose holder can be that caller or wait for it.
+  /// Calls `callback` with the result, or else `on_blocked` once that may have happened.
+  void submit_locked_task(Scheduler& scheduler, QueueId queue_id, const Inode& inode,
+                          std::function<bool()> task, std::function<void(bool)> callback,
                           const std::function<void()>& on_blocked);
 
   /// Fails the request, after the `locked_action` of a `wait_for_inode_lock` that has caused it.

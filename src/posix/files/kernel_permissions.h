@@ -27,7 +27,14 @@ class KernelPermissions {
   /// Call when the kernel has shown that it has `attributes`.
   void confirm_report(const client::Attributes& attributes) {
     const std::lock_guard lock(mutex_);
-    if (latest_ == get_cached_part(attributes)) is_ambiguous_ = false;
+    if (latest_ == get_cached_part(attributes)) is_ambiguous_ = has_foreign_change_ = false;
+  }
+  /// For a LOOKUP that has found `attributes`, before its `record_report`. Returns whether another
+  /// client has changed them, and the kernel has not yet shown that it has that change.
+  [[nodiscard]] bool record_lookup(const client::Attributes& attributes) {
+    const std::lock_guard lock(mutex_);
+    if (latest_ && latest_ != get_cached_part(attributes)) has_foreign_change_ = true;
+    return has_foreign_change_;
   }
   [[nodiscard]] bool is_exactly(const client::Attributes& attributes) const {
     const std::lock_guard lock(mutex_);
@@ -43,6 +50,7 @@ class KernelPermissions {
   mutable std::mutex mutex_;
   std::optional<FileSecurity> latest_;
   bool is_ambiguous_ = false;
+  bool has_foreign_change_ = false;
 };
 
 }  // namespace rangefs::posix

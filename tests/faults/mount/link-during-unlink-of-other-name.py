@@ -3,7 +3,7 @@
 
 The link waits for the file's lock, and a `stat` gets the new link count before the kernel has the
 reply of that removal. With --rename a rename replaces the name. With --chmod the file's mode has
-changed before. With --control there is no `stat`.
+changed before. With --listed a listing precedes the `stat`. With --control there is no `stat`.
 """
 
 import os
@@ -41,6 +41,8 @@ def link_during_removal():
         proxy.deliver_call()
         status_path = f"/proc/{linker.process.pid}/status"
         wait_until(lambda: b"disk sleep" in read_file(status_path), 60, "the link waits for a lock")
+        if "--listed" in sys.argv:
+            os.listdir(mount.path)
         link_count = 1 if IS_CONTROL else os.stat(mount / "ledger").st_nlink
         proxy.deliver_reply()
         actual = link_count, remover.receive_outcome(), linker.receive_outcome()
