@@ -145,6 +145,69 @@ TEST_F(CacheCoherenceTest, BlockedFileDelaysOnlyItsUsers) {
   EXPECT_EQ(*user, 0);
 }
 
+TEST_F(CacheCoherenceTest, GrantDropsAnotherProcessesPagesAroundABlockedRead) {
+  const auto mapped = open_file(2, kUserId);
+  const auto guard = open_file(3, kBystanderId);
+  read_page(*mapped);
+  PendingPageReads& reads = mapped->mapped_file->pending_reads;
+  std::stop_source abandoned;
+  std::ignore = reads.add_read({0, 4096}, abandoned.get_token());
+  abandoned.request_stop();
+  const uint64_t read_id = reads.add_read({8192, 4096}, {});
+  scheduler.blocked_queue_ids = {mapped->node_id, get_bypass_queue_id(mapped->node_id, read_id)};
+  server.change_file(*mapped, 0);
+  const Outcome outcome = grant_lock(guard, kBystanderId);
+  scheduler.advance_time(5s);
+  EXPECT_EQ(*outcome, std::nullopt);
+  scheduler.blocked_queue_ids = {mapped->node_id};
+  scheduler.advance_time();
+  EXPECT_EQ(*outcome, 0);
+  EXPECT_EQ(kernel.invalidated_ranges,
+            (std::vector<std::pair<off_t, off_t>>{{0, 8192}, {12288, 0}}));
+  EXPECT_TRUE(reads.remove_read(read_id));
+}
+
+TEST_F(CacheCoherenceTest, GrantWaitsForTheSizeOfAnotherProcessesFile) {
+  const auto journal = open_file(2, kUserId);
+  const auto guard = open_file(3, kBystanderId);
+  scheduler.blocked_queue_ids = {journal->node_id};
+  server.change_file(*journal, 100);
+  const Outcome outcome = grant_lock(guard, kBystanderId);
+  scheduler.advance_time(90s);
+  EXPECT_EQ(*outcome, std::nullopt);
+  finish_work();
+  EXPECT_EQ(*outcome, 0);
+  EXPECT_EQ(kernel.sizes[2], 100);
+}
+
+TEST_F(CacheCoherenceTest, GrantDoesNotWaitForASizeOfAnotherGroupThatIsDown) {
+  const auto journal = open_file(2, kUserId, /*group_index=*/1);
+  const auto guard = open_file(3, kBystanderId);
+  scheduler.advance_time(1s);
+  scheduler.blocked_queue_ids = {journal->node_id};
+  coherence_.start_refresh(*journal);
+  server.is_reachable = false;
+  const Outcome outcome = grant_lock(guard, kBystanderId);
+  scheduler.advance_time(5s);
+  EXPECT_EQ(*outcome, 0);
+}
+
+TEST_F(CacheCoherenceTest, ManyChangedFilesNeedFewTasksAtOnceAndAtMostOneScan) {
+  constexpr NodeId kLastNodeId = 7000;
+  const auto guard = open_file(2, kUserId);
+  for (NodeId node_id = 3; node_id <= kLastNodeId; ++node_id) {
+    server.change_file(*open_file(node_id, kUserId), 100);
+    scheduler.blocked_queue_ids.insert(node_id);
+  }
+  const Outcome outcome = grant_lock(guard, kUserId);
+  scheduler.advance_time(1500ms);
+  EXPECT_LT(scheduler.get_task_count(), 100);
+  finish_work();
+  EXPECT_EQ(*outcome, 0);
+  EXPECT_EQ(kernel.sizes[kLastNodeId], 100);
+  EXPECT_LE(processes.scan_count, 1);
+}
+
 TEST_F(CacheCoherenceTest, BlockedProcessDelaysNoOtherProcess) {
   const auto slow = open_file(2, kUserId);
   read_page(*slow);

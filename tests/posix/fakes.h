@@ -31,6 +31,8 @@ class FakeScheduler final : public Scheduler {
     now_ = end_time;
   }
 
+  [[nodiscard]] size_t get_task_count() const { return tasks_.size(); }
+
   std::set<QueueId> blocked_queue_ids;
 
  private:
@@ -70,7 +72,10 @@ class FakeFileServer final : public FileServer {
     ++notice_count_;
   }
 
-  bool is_lost(const client::File& /*file*/) override { return has_revoked_client; }
+  bool is_lost(const client::File& /*file*/) override {
+    ++loss_query_count;
+    return has_revoked_client;
+  }
   bool is_delegated(const client::File& /*file*/) override { return false; }
   TimePoint get_lease_deadline(const client::File& /*file*/) override { return TimePoint::max(); }
   std::optional<uint64_t> get_change_notice_count(const client::File& /*file*/) override {
@@ -119,6 +124,7 @@ class FakeFileServer final : public FileServer {
   bool has_revoked_client = false;
   bool has_waiting_writer = false;
   size_t list_count = 0;
+  size_t loss_query_count = 0;
   uint64_t acknowledged_serial = 0;
   std::vector<uint64_t> unlocked_owner_ids;
 
@@ -132,7 +138,8 @@ class FakeKernelCache final : public KernelCache {
  public:
   explicit FakeKernelCache(FakeFileServer& server) : server_(server) {}
 
-  bool invalidate_range(NodeId node_id, off_t /*offset*/, off_t /*size*/) override {
+  bool invalidate_range(NodeId node_id, off_t offset, off_t size) override {
+    invalidated_ranges.emplace_back(offset, size);
     page_versions.erase(node_id);
     return true;
   }
@@ -151,6 +158,7 @@ class FakeKernelCache final : public KernelCache {
   std::map<NodeId, uint64_t> sizes;
   /// For each file with cached pages, its version at the server when they were read.
   std::map<NodeId, uint64_t> page_versions;
+  std::vector<std::pair<off_t, off_t>> invalidated_ranges;
   bool is_detached = false;
 
  private:

@@ -63,6 +63,17 @@ TEST_F(ProcessFenceTest, LostLockFencesEveryProcessUntilItsOwnerCloses) {
   EXPECT_TRUE(publisher_.reported_inode_numbers.empty());
 }
 
+TEST_F(ProcessFenceTest, ALostFileExaminesOnlyItsOwnDescriptions) {
+  for (uint64_t index = 1; index <= 1000; ++index) {
+    fence_.add_description(kFileHandle + index, make_inode(2 + index), {});
+    fence_.record_lock_request(kFileHandle + index, {}, kOwner);
+  }
+  server.loss_query_count = 0;
+  lose_lock();
+  EXPECT_LT(server.loss_query_count, 10);
+  EXPECT_FALSE(can_change(kOtherId));
+}
+
 TEST_F(ProcessFenceTest, AttributesOfAFileWithALostDescriptionCannotChange) {
   server.has_revoked_client = true;
   EXPECT_EQ(start_request({.kind = RequestKind::kAttributeChange, .node_id = 2}), 0);
