@@ -38,23 +38,24 @@ bool RestartedCallTable::is_moved_target(const Call& lookup) {
 
 bool RestartedCallTable::remove_call(pid_t thread_id) {
   if (is_empty_) return false;
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   const auto entry = entry_by_thread_id_.extract(thread_id);
   is_empty_ = entry_by_thread_id_.empty();
-  lock.unlock();
-  if (!entry || entry.mapped().call_hash) return false;
-  const std::optional<size_t> call_hash = entry.mapped().absent_call_hash;
-  return !call_hash || call_hash == read_call_hash(thread_id);
+  return entry && !entry.mapped().call_hash && !entry.mapped().is_absent;
 }
 
-void RestartedCallTable::record_absence(pid_t thread_id) {
-  const size_t call_hash = read_call_hash(thread_id);
-  const std::lock_guard lock(mutex_);
-  const auto entry = entry_by_thread_id_.find(thread_id);
-  if (entry == entry_by_thread_id_.end()) return;
-  if (entry->second.call_hash) return static_cast<void>(entry_by_thread_id_.erase(entry));
-  entry->second.wait = {};
-  if (!entry->second.absent_call_hash) entry->second.absent_call_hash = call_hash;
+void RestartedCallTable::record_lookup(const Call& lookup, bool is_absent) {
+  if (is_empty_) return;
+  {
+    const std::lock_guard lock(mutex_);
+    const auto entry = entry_by_thread_id_.find(lookup.thread_id);
+    if (entry == entry_by_thread_id_.end() || entry->second.call != lookup) return;
+    entry->second.is_absent = is_absent;
+    if (!is_absent) return;
+    entry->second.wait = {};
+    entry->second.check_time = BootClock::now() + kCheckInterval;
+  }
+  KernelChannel::invalidate_attributes(lookup.directory);
 }
 
 bool RestartedCallTable::has_call(const Call& call) {
@@ -67,8 +68,8 @@ bool RestartedCallTable::may_restart_at(const Call& lookup) {
   std::unique_lock lock(mutex_);
   const auto entry = entry_by_thread_id_.find(lookup.thread_id);
   if (entry == entry_by_thread_id_.end()) return true;
-  if (const auto call_hash =
-          entry->second.call_hash ? entry->second.call_hash : entry->second.absent_call_hash) {
+  if (entry->second.is_absent) return true;
+  if (const std::optional<size_t> call_hash = entry->second.call_hash) {
     lock.unlock();
     return call_hash != read_call_hash(lookup.thread_id);
   }
@@ -80,7 +81,10 @@ RestartedCallTable::Wait RestartedCallTable::take_wait(pid_t thread_id, fuse_ino
   const std::lock_guard lock(mutex_);
   const auto entry = entry_by_thread_id_.find(thread_id);
   if (entry == entry_by_thread_id_.end() || entry->second.call.directory != directory) return {};
-  return std::exchange(entry->second.wait, {});
+  if (!entry->second.is_absent) return std::exchange(entry->second.wait, {});
+  entry_by_thread_id_.erase(entry);
+  is_empty_ = entry_by_thread_id_.empty();
+  return {};
 }
 
 bool RestartedCallTable::is_awaiting_getattr(fuse_ino_t directory) {
@@ -89,7 +93,7 @@ bool RestartedCallTable::is_awaiting_getattr(fuse_ino_t directory) {
   const std::lock_guard lock(mutex_);
   remove_exited_threads(now);
   return std::ranges::any_of(entry_by_thread_id_, [&](const auto& item) {
-    return item.second.wait && item.second.call.directory == directory;
+    return (item.second.wait || item.second.is_absent) && item.second.call.directory == directory;
   });
 }
 
@@ -98,7 +102,7 @@ void RestartedCallTable::remove_exited_threads(TimePoint now) {
     if (now < item.second.check_time) return false;
     item.second.check_time = now + kCheckInterval;
     item.second.wait = {};
-    return sched_getscheduler(item.first) < 0;
+    return item.second.is_absent || sched_getscheduler(item.first) < 0;
   });
   is_empty_ = entry_by_thread_id_.empty();
 }

@@ -40,9 +40,9 @@ class RestartedCallTable {
   [[nodiscard]] bool is_moved_target(const Call& lookup);
   /// For the request that ends a call. Returns whether that call has been restarted.
   bool remove_call(pid_t thread_id);
-  /// For a LOOKUP that has not found the call's name. That ends the call, unless it was a
-  /// revalidation and the next LOOKUP finds a new file. So an identical call counts as the same.
-  void record_absence(pid_t thread_id);
+  /// For a LOOKUP of the call's name. An absent name ends the call, unless that was a revalidation
+  /// and the next LOOKUP finds a new file. A later call sends a GETATTR of the directory first.
+  void record_lookup(const Call& lookup, bool is_absent);
   [[nodiscard]] bool has_call(const Call& call);
   /// Whether ESTALE from this LOOKUP would belong to the call's first attempt, in which the kernel
   /// repeats a failed revalidation as a new LOOKUP.
@@ -59,7 +59,7 @@ class RestartedCallTable {
     TimePoint check_time;
     std::optional<size_t> call_hash;  ///< From `read_call_hash`.
     std::optional<Call> moved_target = {};
-    std::optional<size_t> absent_call_hash = {};  ///< From `record_absence`.
+    bool is_absent = false;  ///< At the latest LOOKUP.
   };
 
   void remove_exited_threads(TimePoint now);

@@ -546,9 +546,10 @@ void LookupHandler::reply_entry(fuse_req_t request, fuse_ino_t parent, std::stri
   if (node.handle.bytes.empty()) {
     // The restarted call ends with ENOENT, unless this can be the target of a rename.
     if (restarted_calls_.has_call(call) && !is_renaming(thread_id)) {
-      restarted_calls_.record_absence(thread_id);
+      restarted_calls_.record_lookup(call, /*is_absent=*/true);
     }
   } else {
+    restarted_calls_.record_lookup(call, /*is_absent=*/false);
     entry = make_entry(parent, name, node);
     Inode& inode = inodes_.get_inode(entry.ino);
     if (may_restart && !inode.directory_id && needs_restart(call, entry.ino)) {
