@@ -271,7 +271,9 @@ bool FuseKernelCache::look_up_file(Inode& inode, const std::string& path, bool* 
       inode.kernel_permissions.confirm_report(reported);
       return true;
     }
-    if (is_deferred != nullptr && inode.kernel_size.is_resizing()) {
+    const bool is_last = attempt_count + 1 == kMaxAttemptCount;
+    if (is_deferred != nullptr &&
+        (inode.kernel_size.is_resizing() || (is_last && inode.kernel_size.may_be_resizing()))) {
       *is_deferred = true;
       return false;
     }

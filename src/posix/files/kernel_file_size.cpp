@@ -32,6 +32,7 @@ void KernelFileSize::record_locked_request(uint64_t gap_end_offset) {
   const uint64_t page_mask = getpagesize() - 1;
   gap_end_offset_ = std::min(gap_end_offset, (gap_offset_ + page_mask) & ~page_mask);
   forced_size_.reset();
+  may_be_resizing_ = false;
 }
 
 void KernelFileSize::record_absence_of_writes() {
@@ -74,6 +75,7 @@ void KernelFileSize::record_store(uint64_t end_offset) {
 void KernelFileSize::set_resizing(bool is_resizing) {
   const std::lock_guard lock(mutex_);
   is_resizing_ = is_resizing;
+  if (is_resizing) may_be_resizing_ = true;
 }
 
 void KernelFileSize::record_truncation(uint64_t size) {
@@ -141,6 +143,11 @@ bool KernelFileSize::is_refreshing() const {
 bool KernelFileSize::is_resizing() const {
   const std::lock_guard lock(mutex_);
   return is_resizing_;
+}
+
+bool KernelFileSize::may_be_resizing() const {
+  const std::lock_guard lock(mutex_);
+  return may_be_resizing_;
 }
 
 bool KernelFileSize::has_unanswered_write() const {

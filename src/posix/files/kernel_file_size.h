@@ -51,7 +51,7 @@ class KernelFileSize {
   void record_write(uint64_t end_offset, bool may_be_append = false);
   /// A program has stored up to `end_offset`. If that is in the gap, the extension has returned.
   void record_store(uint64_t end_offset);
-  /// The kernel ignores all sizes from the request of a truncation or fallocate to its reply.
+  /// The kernel ignores all sizes during a truncation or fallocate. Call for its request and reply.
   void set_resizing(bool is_resizing);
   /// Call before the reply to a truncation, during which the kernel allows no write.
   void record_truncation(uint64_t size);
@@ -73,6 +73,8 @@ class KernelFileSize {
   [[nodiscard]] bool has_refreshed_after(uint64_t count) const;
   [[nodiscard]] bool is_refreshing() const;
   [[nodiscard]] bool is_resizing() const;
+  /// Also true after the reply, until another request shows that its caller has run.
+  [[nodiscard]] bool may_be_resizing() const;
   [[nodiscard]] bool has_unanswered_write() const;
   [[nodiscard]] bool is_exactly(uint64_t size) const;
   /// Whether the kernel's size can be at least `offset` and below `end_offset`.
@@ -108,6 +110,7 @@ class KernelFileSize {
   size_t unanswered_write_count_ = 0;
   bool is_refreshing_ = false;
   bool is_resizing_ = false;
+  bool may_be_resizing_ = false;
 };
 
 }  // namespace rangefs::posix
