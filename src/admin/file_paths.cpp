@@ -45,6 +45,9 @@ tl::expected<FileListing, std::string> list_regular_files(const Store& store,
   auto start = resolve_path(store, path);
   if (!start) return describe_absent_path(path);
   const FileMetadata start_file = store.get_metadata(start->file_id).value_or(FileMetadata{});
+  if (start_file.type == FileType::kSymlink) {
+    return tl::make_unexpected(fmt::format("path={} is a symbolic link; name its target", path));
+  }
   FileListing listing{.is_remote = is_referral(start_file),
                       .is_in_volume = start_file.volume_id != 0};
   absl::flat_hash_set<FileId> visited_ids;

@@ -259,7 +259,13 @@ IoResult<> receive_from_server(const fs::path& data_directory, const BackupReque
 IoResult<std::string> select_base(const BackupOptions& options, const BackupOutput& output,
                                   BackupRequest& request, BackupAncestry& ancestry) {
   auto base = BackupFile::open(options.base_path);
-  RANGEFS_RETURN_IF_ERROR(base);
+  if (std::error_code error; !base) {
+    if (base.error().kind == IoErrorKind::kCorrupt) return base.error().message;
+    if (options.base_path != "-" && !fs::exists(options.base_path, error) && !error)
+      return "it is absent";
+    if (fs::file_size(options.base_path, error) < kBackupSignature.size()) return "it is truncated";
+    return tl::make_unexpected(base.error());
+  }
   if (!base->get_header()) return "it has format version 1";
   ancestry = trace_ancestry(*base);
   RANGEFS_RETURN_IF_ERROR(output.check_keeps_bases(ancestry));

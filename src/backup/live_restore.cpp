@@ -11,6 +11,7 @@
 
 #include "admin/admin_socket.h"
 #include "backup/live_file.h"
+#include "backup/sqlite_files.h"
 #include "backup/store_access.h"
 #include "state/model/server_options.h"
 #include "storage/blocks/block_map.h"
@@ -59,7 +60,9 @@ struct Entry {
   uint64_t needed_bytes = 0;                       ///< Of free space, for the rewrite.
   uint64_t growth_bytes = 0;                       ///< Of its quotas, at most.
   bool is_different = false;
-  bool is_marked = false;  ///< By this restore.
+  bool has_source_contents = false;     ///< `node` is no directory, and has the source's data.
+  bool may_have_temporary_node = true;  ///< Of an interrupted restore.
+  bool is_marked = false;               ///< By this restore.
   /// A directory that could not get its permissions. Nothing below it is restored.
   bool is_unprotected = false;
   bool is_source_incomplete =
@@ -89,9 +92,11 @@ class LiveRestore {
     for (size_t index = entries_.size() - 1; index < entries_.size(); ++index) {
       RANGEFS_RETURN_IF_ERROR(plan_children(entries_[index]));
     }
+    for (const Entry& entry : entries_) planned_paths_.insert(entry.path);
     plan_links();
     if (report_.get_problem_count() == 0) run_in_parallel(&LiveRestore::lock_file);
     if (report_.get_problem_count() == 0) run_in_parallel(&LiveRestore::check_plan);
+    if (report_.get_problem_count() == 0) run_in_parallel(&LiveRestore::check_sqlite_journals);
     if (const auto loaded = load_server_state(); !loaded && !is_cancelled_) {
       report_.add_problem(loaded.error().message);
     }
@@ -103,7 +108,12 @@ class LiveRestore {
       report_.add_problem(
           fmt::format("the snapshot or backup is damaged at {}, which was not restored", path));
     }
+    for (const std::string& path : omitted_volume_paths_) report_.add_omitted_volume(path);
+    for (const std::string& path : kept_paths_) {
+      report_.print_note(fmt::format("{} is kept, although the snapshot or backup lacks it", path));
+    }
     for (Entry& entry : entries_) run_step(&LiveRestore::protect_directory, entry);
+    run_in_parallel(&LiveRestore::remove_leftover_node);
     run_in_parallel(&LiveRestore::plan_rewrite);
     rewrite_files();  // Before new files take the space.
     for (Entry& entry : entries_) run_step(&LiveRestore::check_has_space, entry);
@@ -204,21 +214,27 @@ class LiveRestore {
       damaged_paths_.push_back(directory.path + "/");
       return {};
     }
+    const size_t first_index = entries_.size();
     for (const StoredEntry& child : *children) {
+      const auto node = nodes.extract(child.name);
       if (!add_entry(&directory, child.name, child.file_id)) {
         damaged_paths_.push_back(directory.path + "/" + child.name);
         continue;
       }
       Entry& entry = entries_.back();
-      const auto node = nodes.find(child.name);
-      if (is_referral(entry.source) || (node != nodes.end() && is_remote_volume(node->second))) {
-        report_.add_omitted_volume(entry.path);
+      if (is_referral(entry.source) || (node && is_remote_volume(node.mapped()))) {
+        omitted_volume_paths_.push_back(entry.path);
         entries_.pop_back();
-      } else if (node != nodes.end()) {
-        const auto matched = set_node(entry, node->second);
+      } else if (node) {
+        const auto matched = set_node(entry, node.mapped());
         if (!matched) report_.add_problem(matched.error().message);
       }
     }
+    for (size_t index = first_index; index < entries_.size(); ++index) {
+      Entry& entry = entries_[index];
+      entry.may_have_temporary_node = nodes.erase(get_temporary_name(entry)) > 0;
+    }
+    for (const auto& [name, node] : nodes) kept_paths_.insert(directory.path + "/" + name);
     return {};
   }
 
@@ -295,14 +311,28 @@ class LiveRestore {
            entry->node->handle.bytes.ends_with(identity);
   }
 
+  /// Whether each user who may have opened the server's file has that access to the source too.
+  static bool admits_only_source_users(const Entry& entry) {
+    constexpr uint32_t kNonOwnerBits = 077;
+    const FileMetadata& source = entry.source;
+    const client::Attributes& current = entry.node->attributes;
+    const uint32_t mode = current.mode & kNonOwnerBits;
+    return current.uid == source.uid &&
+           (mode == 0 || (current.gid == source.gid && (mode & ~source.mode) == 0 &&
+                          current.access_acl == source.acls.access_acl.format_text()));
+  }
+
   /// Of the entries that are links to one file on the server, the one whose source that file takes.
-  /// Null if it is another file than each source, and has a link that the restore must not change.
+  /// Null if it is another file than each source, and has a link that the restore must not change,
+  /// or a descriptor of it could give the restored data to another user.
   [[nodiscard]] Entry* select_writer(const std::vector<Entry*>& links) const {
     const client::Node& node = *links.front()->node;
     for (Entry* entry : links) {
       if (has_source_file(entry)) return entry;
     }
-    return links.size() >= node.attributes.link_count ? links.front() : nullptr;
+    const bool is_rewritable =
+        links.size() >= node.attributes.link_count && admits_only_source_users(*links.front());
+    return is_rewritable ? links.front() : nullptr;
   }
 
   /// Each file on the server gets one writer, and a missing link joins a file that is restored.
@@ -393,6 +423,25 @@ class LiveRestore {
     return make_io_error(IoErrorKind::kInvalid, "its links changed during the restore; repeat it");
   }
 
+  /// A journal that is not restored with its database would corrupt that.
+  IoResult<> check_sqlite_journals(Entry& entry) {
+    if (entry.parent == nullptr || !is_sqlite_database(source_, entry.source)) return {};
+    for (const std::string_view suffix : kSqliteJournalSuffixes) {
+      const std::string name = entry.name + std::string{suffix};
+      if (name.size() > NAME_MAX || planned_paths_.contains(entry.path + std::string{suffix}))
+        continue;
+      const auto node = client_.lookup(entry.parent->node->handle, name);
+      if (!node && get_errno(node.error()) == ENOENT) continue;
+      RANGEFS_RETURN_IF_ERROR(convert_result(node));
+      if (node->attributes.size == 0) continue;
+      return make_io_error(IoErrorKind::kInvalid,
+                           "SQLite would apply the later {} to the restored database; move that "
+                           "file away, or restore the database under another name with --to",
+                           name);
+    }
+    return {};
+  }
+
   /// Call it before each change. A lock does not prevent a rename, of the file or of a directory
   /// above it.
   IoResult<> check_path(const Entry& entry) {
@@ -413,18 +462,30 @@ class LiveRestore {
     return fmt::format(".rangefs-restore-{:016x}", compute_checksum(entry.name));
   }
 
-  IoResult<client::Node> create_temporary_node(
-      const Entry& entry,
-      absl::FunctionRef<client::Result<client::Node>(const std::string& name)> create_node) {
+  IoResult<> remove_temporary_node(const Entry& entry) {
     const client::Handle& parent = entry.parent->node->handle;
     const std::string name = get_temporary_name(entry);
-    const auto node = create_node(name);
-    if (node || get_errno(node.error()) != EEXIST) return convert_result(node);
     const auto file = client_.open_at(parent, name, {.first_lock = kWholeFileLock});
+    if (!file && get_errno(file.error()) == ENOENT) return {};
     if (!file && get_errno(file.error()) == EAGAIN) {
       return make_io_error(IoErrorKind::kInvalid, "another restore is creating it");
     }
-    RANGEFS_RETURN_IF_ERROR(convert_result(client_.remove(parent, name)));
+    return convert_result(client_.remove(parent, name));
+  }
+
+  /// `create_temporary_node` covers the names that are missing.
+  IoResult<> remove_leftover_node(Entry& entry) {
+    if (entry.parent == nullptr || !entry.node || !entry.may_have_temporary_node) return {};
+    return remove_temporary_node(entry);
+  }
+
+  IoResult<client::Node> create_temporary_node(
+      const Entry& entry,
+      absl::FunctionRef<client::Result<client::Node>(const std::string& name)> create_node) {
+    const std::string name = get_temporary_name(entry);
+    const auto node = create_node(name);
+    if (node || get_errno(node.error()) != EEXIST) return convert_result(node);
+    RANGEFS_RETURN_IF_ERROR(remove_temporary_node(entry));
     return convert_result(create_node(name));
   }
 
@@ -706,12 +767,18 @@ class LiveRestore {
 
   IoResult<> restore_file(Entry& entry) {
     if (is_directory(entry) || entry.first_link != nullptr) return {};
-    if (entry.node && entry.source.type == FileType::kRegular) return {};
+    if (entry.node && entry.source.type == FileType::kRegular) {
+      entry.has_source_contents = entry.rewrite_state == RewriteState::kComplete;
+      return {};
+    }
     RANGEFS_RETURN_IF_ERROR(check_path(entry));
     if (entry.node && !is_special_file_equal(entry)) {
       entry.unlinked_node = std::exchange(entry.node, std::nullopt);
     }
-    return entry.node ? restore_attributes(entry, false) : create_complete_node(entry);
+    RANGEFS_RETURN_IF_ERROR(entry.node ? restore_attributes(entry, false)
+                                       : create_complete_node(entry));
+    entry.has_source_contents = entry.node.has_value();
+    return {};
   }
 
   /// Updates the attributes and `changes` of an open file. A writer without a lock can change them.
@@ -801,11 +868,16 @@ class LiveRestore {
   }
 
   IoResult<> create_link(Entry& entry) {
-    if (entry.first_link == nullptr || !entry.first_link->node) return {};
-    if (entry.node) {
+    if (entry.first_link == nullptr) return {};
+    if (!entry.first_link->has_source_contents) {
+      return make_io_error(IoErrorKind::kIo, "it was not restored, because its link {} was not",
+                           entry.first_link->path);
+    }
+    if (entry.node && entry.node->handle.bytes == entry.first_link->node->handle.bytes) {
       report_.add_unchanged_file();
       return {};
     }
+    if (entry.node) entry.unlinked_node = std::exchange(entry.node, std::nullopt);
     RANGEFS_RETURN_IF_ERROR(check_path(entry));
     const auto link_file = [&](const std::string& name) {
       return client_.create_link(entry.first_link->node->handle, entry.parent->node->handle, name);
@@ -841,8 +913,11 @@ class LiveRestore {
   absl::flat_hash_map<uint32_t, QuotaUsage> pending_usages_by_uid_;
   LogPosition last_snapshot_position_ = 0;
   std::vector<std::string> damaged_paths_;  ///< Whose rows the source cannot read.
-  absl::flat_hash_set<FileId> marked_ids_;  ///< By earlier restores.
-  std::deque<Entry> entries_;               ///< A parent precedes its children.
+  std::vector<std::string> omitted_volume_paths_;
+  std::set<std::string> kept_paths_;                ///< On the server, but not in the source.
+  absl::flat_hash_set<std::string> planned_paths_;  ///< Of `entries_`.
+  absl::flat_hash_set<FileId> marked_ids_;          ///< By earlier restores.
+  std::deque<Entry> entries_;                       ///< A parent precedes its children.
 };
 
 }  // namespace

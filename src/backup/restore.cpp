@@ -147,9 +147,10 @@ IoResult<> restore_path_from_backup(const BackupPaths& backup_paths,
     return loaded;
   });
   RANGEFS_RETURN_IF_ERROR(view);
-  const AdminResult audited =
-      call_admin_command(options.data_directory, kRestoreBackupCommandName,
-                         {{"path", options.source_path}, {"to", options.target_path}});
+  const AdminResult audited = call_admin_command(options.data_directory, kRestoreBackupCommandName,
+                                                 {{"path", options.source_path},
+                                                  {"to", options.target_path},
+                                                  {"protocol_version", kRestoreProtocolVersion}});
   if (!audited) return make_io_error(IoErrorKind::kIo, "{}", audited.error());
   LiveRestoreOptions remote_options = options;
   remote_options.run_server_step = [&](const AdminJson& arguments) {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 #include <fmt/format.h>
 
@@ -59,14 +60,25 @@ Schedules::const_iterator find_schedule(const Schedules& schedules, const std::s
   return std::ranges::find(schedules, name, [](const auto& entry) { return entry.row.name; });
 }
 
+/// The time in the name of one of the schedule's snapshots: NAME.TIME, or NAME.TIME.NUMBER if the
+/// clock has repeated that minute.
+std::optional<int64_t> parse_snapshot_name(const SnapshotScheduleRow& schedule,
+                                           const std::string& name) {
+  const std::vector<std::string> parts = absl::StrSplit(name, '.');
+  if (uint32_t number = 0;
+      parts[0] != schedule.name ||
+      !(parts.size() == 2 || (parts.size() == 3 && absl::SimpleAtoi(parts[2], &number)))) {
+    return std::nullopt;
+  }
+  return parse_time(kTimeFormat, parts[1]);
+}
+
 /// The names of the schedule's snapshots, in the order of their creation, which no clock affects.
 std::vector<std::string> list_own_snapshots(const LogStore& store,
                                             const SnapshotScheduleRow& schedule) {
-  const std::string prefix = schedule.name + ".";
   std::vector<std::string> names;
   for (NamedSnapshot& snapshot : store.list_named_snapshots()) {
-    if (snapshot.name.starts_with(prefix) &&
-        parse_time(kTimeFormat, snapshot.name.substr(prefix.size()))) {
+    if (parse_snapshot_name(schedule, snapshot.name)) {
       names.push_back(std::move(snapshot.name));
     }
   }
@@ -162,19 +174,26 @@ std::vector<std::string> run_snapshot_schedules(LogStore& store, SnapshotCreator
     const int64_t start = get_interval_start(schedule, now);
     if (start == schedule.last_start_seconds) continue;
     // The name has the minute of the snapshot, which is later than `start` after an outage. A crash
-    // or a clock that has gone back can leave one of this interval already.
+    // can leave one of this interval already, as the last one.
     std::vector<std::string> names = list_own_snapshots(store, schedule);
-    if (std::ranges::none_of(names, [&](const std::string& name) {
-          const int64_t time = *parse_time(kTimeFormat, name.substr(schedule.name.size() + 1));
-          return get_interval_start(schedule, time) == start;
-        })) {
-      names.push_back(schedule.name + "." + format_time(kTimeFormat, now));
+    const auto is_in_interval = [&](const std::string& name) {
+      return get_interval_start(schedule, *parse_snapshot_name(schedule, name)) == start;
+    };
+    if (names.empty() || !is_in_interval(names.back())) {
+      const std::string first_name = schedule.name + "." + format_time(kTimeFormat, now);
+      std::string name = first_name;
+      for (size_t number = 2; std::ranges::find(names, name) != names.end(); ++number) {
+        name = fmt::format("{}.{}", first_name, number);
+      }
+      names.push_back(name);
       if (const auto created = create_snapshot(names.back()); !created) {
         failures.push_back(fmt::format("the schedule {} cannot take its snapshot: {}",
                                        schedule.name, created.error()));
         continue;
       }
     }
+    // An interval that the clock repeats replaces its own snapshot first, not an older one.
+    std::stable_partition(names.begin(), names.end() - 1, is_in_interval);
     for (size_t index = 0; index + schedule.keep_count < names.size(); ++index) {
       static_cast<void>(store.delete_named_snapshot(names[index]));
     }

@@ -380,8 +380,14 @@ void add_snapshot_commands(AdminService& admin, const std::filesystem::path& dat
   const StoreHandler run_step = std::bind_front(
       run_restore_step, std::cref(admin.get_server_slot()), serves_root, list_volume_paths);
   add_command(kRestoreStepCommandName, AdminAccess::kInternal, run_step);
-  admin.add_command(kRestoreBackupCommandName, AdminAccess::kPrivileged,
-                    [](const AdminRequest&) { return AdminJson::object(); });
+  admin.add_command(
+      kRestoreBackupCommandName, AdminAccess::kPrivileged,
+      [](const AdminRequest& request) -> AdminResult {
+        if (request.arguments.value("protocol_version", 0) < kRestoreProtocolVersion) {
+          return tl::make_unexpected("use the restore command of this server's version");
+        }
+        return AdminJson::object();
+      });
   add_command(kRestoreCommandName, AdminAccess::kPrivileged,
               std::bind_front(restore_from_snapshot, data_directory, run_step));
 }

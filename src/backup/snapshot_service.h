@@ -11,6 +11,8 @@ namespace rangefs {
 inline constexpr const char* kRestoreStepCommandName = "restore-step";
 /// Only puts a restore from a backup, which the caller then runs, in the audit log.
 inline constexpr const char* kRestoreBackupCommandName = "restore-backup";
+/// Its argument "protocol_version". Commands without it can destroy or expose a file.
+inline constexpr int kRestoreProtocolVersion = 1;
 inline constexpr const char* kRestoreCommandName = "restore";
 
 /// Returns the paths of the volumes that the volume map assigns to this group.

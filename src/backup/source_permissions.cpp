@@ -7,6 +7,7 @@
 #include <sys/xattr.h>
 
 #include "storage/file_io.h"
+#include "wire/nfs4_acl.h"
 #include "wire/xattr_types.h"
 
 namespace rangefs {
@@ -21,23 +22,15 @@ constexpr std::array<std::string_view, 5> kOpaqueAclNames = {
 constexpr std::array<const char*, 2> kUnlistedAclNames = {"system.cifs_acl", "system.ntfs_acl"};
 constexpr mode_t kNonOwnerBits = S_IRWXG | S_IRWXO;
 
-/// Whether an NFSv4 ACL only restates a mode, as a server reports it for a file without an ACL.
-bool is_trivial_nfs4_acl(std::string_view acl) {
-  constexpr uint32_t kInheritanceFlags = 0xf;  // RFC 8881 section 6.2.1.4.
-  XdrReader reader{acl};
-  uint32_t entry_count = 0;
-  if (!reader(entry_count)) return false;
-  for (; entry_count > 0; --entry_count) {
-    uint32_t type = 0;
-    uint32_t flags = 0;
-    uint32_t access_mask = 0;
-    std::string_view principal;
-    if (!reader(type, flags, access_mask, principal) || (flags & kInheritanceFlags) != 0 ||
-        (principal != "OWNER@" && principal != "GROUP@" && principal != "EVERYONE@")) {
-      return false;
-    }
-  }
-  return true;
+/// The permission bits that an NFSv4 ACL allows. Nothing if a mode cannot express it.
+std::optional<mode_t> convert_nfs4_acl(std::string_view value) {
+  std::vector<nfs::Ace> aces;
+  if (!decode_value(value, aces)) return std::nullopt;
+  const auto acls = nfs::convert_from_aces(aces, /*owner_uid=*/0);
+  if (!acls || acls->default_acl || acls->access_acl.is_extended()) return std::nullopt;
+  mode_t mode = 0;
+  for (const AclEntry& entry : acls->access_acl.get_entries()) mode = mode << 3 | entry.permissions;
+  return mode;
 }
 
 bool is_posix_acl(std::string_view name) {
@@ -89,7 +82,8 @@ bool keep_attribute(const std::string& name, const std::string& value,
     return acl.has_value();
   }
   if (!name.starts_with(nfs::kUserXattrPrefix))
-    return name == kNfs4AclName && is_trivial_nfs4_acl(value);
+    return name == kNfs4AclName && convert_nfs4_acl(value) &&
+           restrict_mode(permissions.mode, name, value) == permissions.mode;
   ExtendedAttributes& attributes = permissions.extended_attributes;
   const auto added = attributes.emplace(name.substr(nfs::kUserXattrPrefix.size()), value).first;
   if (get_charged_size(attributes) <= kMaxExtendedAttributesSize) return true;
@@ -100,9 +94,8 @@ bool keep_attribute(const std::string& name, const std::string& value,
 }  // namespace
 
 mode_t restrict_mode(mode_t mode, std::string_view name, std::string_view value) {
-  const bool may_deny = name == kNfs4AclName ? !is_trivial_nfs4_acl(value)
-                                             : is_opaque_acl(name) || is_posix_acl(name);
-  return may_deny ? mode & ~kNonOwnerBits : mode;
+  if (name == kNfs4AclName) return mode & (~kNonOwnerBits | convert_nfs4_acl(value).value_or(0));
+  return is_opaque_acl(name) || is_posix_acl(name) ? mode & ~kNonOwnerBits : mode;
 }
 
 IoResult<SourcePermissions> read_source_permissions(int directory, const std::string& name,

@@ -20,6 +20,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// A store can have this ID, with which `fchownat` would leave the file to the exporting user.
+constexpr uint32_t kUnchangedId = UINT32_MAX;
+constexpr uint32_t kNobodyId = 65534;
+
 IoResult<> check_call(int result, std::string_view action, const fs::path& path) {
   if (result < 0) return make_system_error(errno, action, path.native());
   return {};
@@ -130,7 +134,14 @@ class TreeExporter {
 
  private:
   /// A lost extended attribute or ACL is a problem in the report, and no error.
-  IoResult<> set_attributes(const fs::path& path, const FileMetadata& file) {
+  IoResult<> set_attributes(const fs::path& path, FileMetadata file) {
+    for (uint32_t* id : {&file.uid, &file.gid}) {
+      if (*id != kUnchangedId) continue;
+      report_.add_problem(fmt::format("{}: its owner or group {} became {}, without set-ID bits",
+                                      path.native(), *id, kNobodyId));
+      *id = kNobodyId;
+      file.mode &= ~(S_ISUID | S_ISGID);
+    }
     const auto set_attribute = [&](const std::string& name, std::string_view value) {
       const IoResult<> result = set_extended_attribute(path, name, value);
       if (!result) report_.add_problem(result.error().message);
@@ -174,6 +185,10 @@ class TreeExporter {
 
   IoResult<> create_file(const FileMetadata& file, const fs::path& path) {
     if (const auto target = store_.read_symlink(file.file_id)) {
+      if (target->find('\0') != std::string::npos) {
+        return make_io_error(IoErrorKind::kInvalid, "the target of {} has a NUL byte",
+                             path.native());
+      }
       return call_on_path("create", path, [&](int directory, const char* name) {
         return symlinkat(target->c_str(), directory, name);
       });

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "admin/text_format.h"
+#include "cli/decimal_option.h"
 #include "cli/group/local_group.h"
 #include "cli/group_command.h"
 #include "cluster/cluster_admin.h"
@@ -47,8 +48,12 @@ void add_volume_command(CLI::App& cluster, const std::shared_ptr<ClusterArgument
   command->add_option("PATH", volume.path, "A new or empty directory, from the root of the export")
       ->required();
   command->add_option("--group", volume.group, "The group that stores it")->required();
-  command->add_option("--uid", volume.uid, "Owner of the directory")->capture_default_str();
-  command->add_option("--gid", volume.gid, "Group of the directory")->capture_default_str();
+  command->add_option("--uid", volume.uid, "Owner of the directory")
+      ->transform(strip_leading_zeros)
+      ->capture_default_str();
+  command->add_option("--gid", volume.gid, "Group of the directory")
+      ->transform(strip_leading_zeros)
+      ->capture_default_str();
   command->add_option("--mode", arguments->mode, "Octal mode of the directory")
       ->capture_default_str()
       ->check([](const std::string& mode) {
@@ -113,6 +118,7 @@ void add_local_cluster_command(CLI::App& app) {
       "local-cluster", "Run several groups, with /volume0, /volume1, ... on this machine");
   add_local_group_options(*command, arguments->group);
   command->add_option("--groups", arguments->group_count, "Number of groups")
+      ->transform(strip_leading_zeros)
       ->check(CLI::Range(1, 32))
       ->capture_default_str();
   command->callback([arguments] { run_local_cluster(*arguments); });

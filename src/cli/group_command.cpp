@@ -3,15 +3,18 @@
 #include <CLI/CLI.hpp>
 
 #include "admin/admin_command.h"
+#include "cli/decimal_option.h"
 
 namespace rangefs {
 
 void add_local_group_options(CLI::App& command, LocalGroupOptions& options) {
   command.add_option("--dir", options.directory, "Holds all data directories and logs")->required();
   command.add_option("--members", options.member_count, "Number of members")
+      ->transform(strip_leading_zeros)
       ->check(CLI::Range(2, 7))
       ->capture_default_str();
   command.add_option("--port", options.first_nfs_port, "First NFS port; 0 selects free ports")
+      ->transform(strip_leading_zeros)
       ->check(CLI::Range(0, 65000))
       ->default_val(2049);
   command.add_option("serve-options", options.serve_arguments, "After --: options for each serve");

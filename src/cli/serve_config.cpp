@@ -12,6 +12,7 @@
 
 #include "access/rule_parser.h"
 #include "base/scheduling.h"
+#include "cli/decimal_option.h"
 #include "cli/serve_settings.h"
 #include "cluster/rule_publication.h"
 
@@ -48,6 +49,7 @@ void declare_option(CLI::App& command, const SettingInfo& info, Field& field) {
   } else {
     CLI::Option* option = command.add_option(name, field, help);
     option->type_name(std::string(info.value_name))->allow_extra_args(false);
+    if constexpr (std::is_integral_v<Field>) option->transform(strip_leading_zeros);
     if (field != Field{}) option->capture_default_str();
   }
 }

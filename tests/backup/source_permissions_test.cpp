@@ -7,8 +7,9 @@
 namespace rangefs {
 namespace {
 
+/// One entry that allows reading and writing.
 std::string encode_nfs4_acl(uint32_t flags, std::string_view principal) {
-  return encode_xdr(uint32_t{1}, uint32_t{1}, flags, uint32_t{1}, principal);
+  return encode_xdr(uint32_t{1}, uint32_t{0}, flags, uint32_t{3}, principal);
 }
 
 TEST(SourcePermissionsTest, LeavesAccessToTheOwnerIfADroppedAttributeMayDeny) {
@@ -20,7 +21,10 @@ TEST(SourcePermissionsTest, LeavesAccessToTheOwnerIfADroppedAttributeMayDeny) {
     mode_t expected_mode;
   } test_cases[] = {
       {"an oversized POSIX ACL", "system.posix_acl_access", "", 0664, 0600},
-      {"a trivial NFSv4 ACL", "system.nfs4_acl", encode_nfs4_acl(0, "GROUP@"), 0664, 0664},
+      {"a trivial NFSv4 ACL", "system.nfs4_acl", encode_nfs4_acl(0, "EVERYONE@"), 0664, 0664},
+      {"an NFSv4 ACL that allows less than the mode", "system.nfs4_acl",
+       encode_nfs4_acl(0, "GROUP@"), 0674, 0660},
+      {"a masked group", "system.nfs4_acl", encode_nfs4_acl(0, "OWNER@"), 0660, 0600},
       {"a named NFSv4 entry", "system.nfs4_acl", encode_nfs4_acl(0, "clerk"), 0664, 0600},
       {"an inherited NFSv4 entry", "system.nfs4_acl", encode_nfs4_acl(1, "GROUP@"), 0775, 0700},
       {"a truncated NFSv4 ACL", "system.nfs4_acl", "ab", 0664, 0600},
