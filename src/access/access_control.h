@@ -30,6 +30,8 @@ struct AccessPolicy {
   std::optional<TlsContext> tls;
   /// Rejects every call but NULL on TCP connections without TLS.
   bool require_tls = false;
+  /// The monitoring listener shows names to other hosts.
+  bool trusts_networks = false;
   /// Users of this host who may claim any user, besides root and the server's own.
   UserList trusted_users;
   /// Further users of this host to whom the monitoring listener shows names.

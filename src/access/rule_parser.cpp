@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "access/subject_patterns.h"
 #include "access/user_database.h"
 
 namespace rangefs {
@@ -106,14 +107,12 @@ class RuleParser {
   void parse_peer() {
     rule_.certificates = read_texts("certificate");
     for (const std::string& subject : rule_.certificates) {
-      if (subject.find_first_of("=:*") != std::string::npos && !subject.starts_with('/') &&
-          subject.find(" = ") == std::string::npos) {
-        continue;
-      }
+      const auto defect = find_pattern_defect(subject);
+      if (!defect) continue;
       reject("certificate",
              fmt::format("\"{}\" is not a subject such as \"CN=desktop-17,O=Firm\", as printed by "
-                         "`openssl x509 -noout -subject -nameopt RFC2253`",
-                         subject));
+                         "`openssl x509 -noout -subject -nameopt RFC2253` after \"subject=\": {}",
+                         subject, *defect));
     }
     for (const std::string& text : read_texts("network")) {
       if (text == "unix" || text.starts_with("unix:")) {

@@ -29,7 +29,7 @@ struct AdminRequest {
 
 inline constexpr const char* kNamesHiddenMessage =
     "file and client names are hidden from this user: use `sudo rangefs admin`, or add the user to "
-    "monitor_users";
+    "monitor_users; other hosts see them only with trust_allowed_networks";
 
 /// Runs on an administration thread, concurrently with other handlers, and may block.
 using AdminHandler = std::function<AdminResult(const AdminRequest&)>;

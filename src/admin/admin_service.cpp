@@ -35,10 +35,6 @@ const char* get_reason_name(RevocationReason reason) {
   return "unknown";
 }
 
-bool is_loopback_host(const std::string& host) {
-  return host == "localhost" || host == "::1" || host.starts_with("127.");
-}
-
 }  // namespace
 
 class AdminService::Implementation : public ServerObserver {
@@ -52,7 +48,7 @@ class AdminService::Implementation : public ServerObserver {
     std::map<std::string, Command> commands;
     std::vector<std::function<std::vector<MetricSample>()>> metric_collectors;
     std::vector<std::function<void(Health&)>> health_sources;
-    std::function<bool(const LocalPeer&)> viewer_check;
+    std::function<bool(const std::optional<LocalPeer>&)> viewer_check;
   };
 
   explicit Implementation(const std::filesystem::path& data_directory)
@@ -113,7 +109,6 @@ class AdminService::Implementation : public ServerObserver {
     return registry.*member;
   }
 
-  /// A peer on another host reaches only a listener that the administrator has opened to it.
   bool may_see_names(const httplib::Request& request) {
     const auto check = copy_registered(&Registry::viewer_check);
     if (!check) return true;
@@ -122,8 +117,7 @@ class AdminService::Implementation : public ServerObserver {
     const auto peer =
         resolve_endpoint({request.remote_addr, static_cast<uint16_t>(request.remote_port)});
     if (!own || !peer) return false;
-    const auto local_peer = find_local_peer(own->front(), peer->front());
-    return !local_peer || check(*local_peer);
+    return check(find_local_peer(own->front(), peer->front()));
   }
 
   void start_listener(HttpListener& listener, AdminAccess granted_access) {
@@ -387,7 +381,7 @@ void AdminService::add_health_source(std::function<void(Health&)> source) {
   implementation_->registry.health_sources.push_back(std::move(source));
 }
 
-void AdminService::set_viewer_check(std::function<bool(const LocalPeer&)> check) {
+void AdminService::set_viewer_check(std::function<bool(const std::optional<LocalPeer>&)> check) {
   const std::lock_guard lock{implementation_->registry_mutex};
   implementation_->registry.viewer_check = std::move(check);
 }

@@ -68,9 +68,9 @@ class AdminService {
   void add_health_check(std::function<std::optional<std::string>()> check);
   /// `source` adds any number of problems and warnings.
   void add_health_source(std::function<void(Health&)> source);
-  /// `check` tells whether the monitoring listener shows names to a user of this host. By default
-  /// it shows them to all.
-  void set_viewer_check(std::function<bool(const LocalPeer&)> check);
+  /// `check` tells whether the monitoring listener shows names to a user of this host or, without
+  /// a value, to another host. By default it shows them to all.
+  void set_viewer_check(std::function<bool(const std::optional<LocalPeer>&)> check);
   /// Returns at once. `name` must be a literal. The paths of `file_ids` become the member "files".
   void append_audit_event(const char* name, const AdminJson& details,
                           std::vector<FileId> file_ids = {});

@@ -24,6 +24,8 @@ constexpr std::chrono::seconds kSyncInterval{1};
 constexpr size_t kRecoveryMarginSize = size_t{4} << 20;
 /// On a full disk, the rows of further records are erased, because checkpoints must hold each row.
 constexpr size_t kMaxUnwrittenSize = size_t{1} << 20;
+/// Up to here, changes go on: the pool takes the free space for a moment before each checkpoint.
+constexpr size_t kOutOfSpaceSize = kMaxUnwrittenSize / 2;
 
 /// Returns up to `max_size` bytes from the end of the file, after writing them again: a failed sync
 /// leaves its pages clean in the cache, so no later sync would write them. Empty after an error.
@@ -240,7 +242,7 @@ void AuditLog::retain_records(const std::vector<Entry>& entries, std::error_code
       unwritten_size_ += record->line.size();
     }
   }
-  is_out_of_space_ = lacks_space && !unwritten_lines_.empty();
+  is_out_of_space_ = lacks_space && unwritten_size_ >= kOutOfSpaceSize;
 }
 
 void AuditLog::sync_file(const UnsyncedFile& unsynced) {

@@ -48,7 +48,7 @@ class AuditLog {
   [[nodiscard]] uint64_t get_lost_event_count() const { return lost_event_count_; }
   /// While true, clients' changes must wait, so that the queue has room for their events.
   [[nodiscard]] bool has_backlog() const { return has_backlog_; }
-  /// Whether records wait for disk space. Each takes more of it in the store meanwhile.
+  /// Whether many records wait for disk space. Each takes more of it in the store meanwhile.
   [[nodiscard]] bool is_out_of_space() const { return is_out_of_space_; }
 
  private:

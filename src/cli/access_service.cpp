@@ -68,10 +68,11 @@ AccessService::AccessService(const ServeConfig& config, ConfigLoader load_config
                     [this](const AdminRequest&) { return run_reload_command(); });
   admin.add_health_source([this](Health& health) { check_health(health); });
   admin.add_metrics([this] { return collect_metrics(); });
-  admin.set_viewer_check([control = control_](const LocalPeer& peer) {
+  admin.set_viewer_check([control = control_](const std::optional<LocalPeer>& peer) {
     const auto policy = control->get_policy();
-    return policy->is_trusted_user(peer) ||
-           (peer.uid && policy->monitor_users.uids.contains(*peer.uid));
+    if (!peer) return policy->trusts_networks;
+    return policy->is_trusted_user(*peer) ||
+           (peer->uid && policy->monitor_users.uids.contains(*peer->uid));
   });
   expiry_thread_ = start_periodic_thread([this] {
     control_->close_expired_connections(get_calendar_time());

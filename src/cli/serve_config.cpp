@@ -22,9 +22,9 @@ namespace {
 namespace fs = std::filesystem;
 
 /// The keys that make up the AccessPolicy.
-constexpr std::array<std::string_view, 9> kReloadedKeys{
-    "allow_network", "root_squash", "tls_certificate", "tls_key",      "tls_ca",
-    "tls_crl",       "require_tls", "trusted_users",   "monitor_users"};
+constexpr std::array<std::string_view, 10> kReloadedKeys{
+    "allow_network", "root_squash", "tls_certificate", "tls_key",       "tls_ca",
+    "tls_crl",       "require_tls", "trusted_users",   "monitor_users", "trust_allowed_networks"};
 
 /// Caught by `load_config`.
 struct ConfigError : std::runtime_error {
@@ -192,6 +192,9 @@ class ConfigLoader {
           !settings_.monitor.ends_with(fmt::format(":{}", config.monitor->port))) {
         reject("monitor", fmt::format("\"{}\" is not HOST:PORT", settings_.monitor));
       }
+      if (!is_loopback_host(config.monitor->host)) {
+        require_protection("monitor", "could read the names of all files and clients");
+      }
     }
     return config;
   }
@@ -236,6 +239,14 @@ class ConfigLoader {
         "{}: {}", origin != origins_.end() ? origin->second : get_option_name(key), reason));
   }
 
+  /// For a setting that admits other hosts. `risk` is what their users could then do.
+  void require_protection(std::string_view key, std::string_view risk) const {
+    if (settings_.require_tls || settings_.trust_allowed_networks) return;
+    reject(key, fmt::format("every user of another host {}; set require_tls (--require-tls), or "
+                            "trust_allowed_networks (--trust-allowed-networks) to accept that",
+                            risk));
+  }
+
   template <typename Value>
   Value unwrap(std::string_view key, NetResult<Value> result) const {
     if (!result) reject(key, result.error().message);
@@ -267,12 +278,16 @@ class ConfigLoader {
   [[nodiscard]] AccessPolicy convert_access_settings() const {
     AccessPolicy policy{.tls = load_tls_context(),
                         .require_tls = settings_.require_tls,
+                        .trusts_networks = settings_.trust_allowed_networks,
                         .trusted_users = {.names = settings_.trusted_users},
                         .monitor_users = {.names = settings_.monitor_users},
                         .squash_root = settings_.root_squash,
                         .rules = rules_};
     for (const std::string& text : settings_.allow_network) {
       policy.allowed_networks.push_back(unwrap("allow_network", IpNetwork::parse(text)));
+      if (!policy.allowed_networks.back().is_loopback()) {
+        require_protection("allow_network", "could claim any user ID");
+      }
     }
     return policy;
   }

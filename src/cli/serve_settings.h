@@ -26,6 +26,10 @@ struct ServeSettings {
   std::filesystem::path store_id_file;
   std::vector<std::string> listen = {"127.0.0.1:2049"};
   std::vector<std::string> allow_network;
+  /// Admits other hosts without TLS, where every user can claim any user ID. Turn it on only for a
+  /// network on which everyone may read and change everything. See
+  /// journal/bugs/access/networks-were-trusted-silently.md.
+  bool trust_allowed_networks = false;
   int64_t lease_seconds = NfsServerOptions{}.lease.count();
   bool server_wide_grace = NfsServerOptions{}.has_server_wide_grace;
   int64_t threads = 0;
@@ -42,7 +46,7 @@ struct ServeSettings {
   std::filesystem::path tls_ca;
   std::filesystem::path tls_crl;
   /// Admits only TCP clients that have a certificate. It is off because those must be issued first.
-  /// Turn it on unless the network is trusted. See journal/design/access/tls-cost.md.
+  /// Other hosts need it or `trust_allowed_networks`. See journal/design/access/tls-cost.md.
   bool require_tls = false;
   std::vector<std::string> trusted_users;
   std::vector<std::string> monitor_users;
@@ -73,6 +77,8 @@ struct ServeSettings {
     visit(Info{"listen", "ADDRESS", "HOST:PORT, [IPV6]:PORT or unix:PATH; repeatable"}, listen);
     visit(Info{"allow_network", "CIDR", "Accept clients of this network too; repeatable"},
           allow_network);
+    visit(Info{"trust_allowed_networks", "", "Believe the user IDs of other hosts without TLS"},
+          trust_allowed_networks);
     visit(Info{"lease_seconds", "N", "Lease and grace period", 1, 3600}, lease_seconds);
     visit(
         Info{"server_wide_grace", "", "After a restart, serve no file until all clients are back"},

@@ -183,6 +183,19 @@ NetResult<IpNetwork> IpNetwork::parse(std::string_view text) {
   return network;
 }
 
+bool IpNetwork::is_loopback() const {
+  const auto is_within = [this](std::string_view text, unsigned byte_count) {
+    return prefix_length_ >= 8 * byte_count &&
+           std::equal(prefix_.begin(), prefix_.begin() + byte_count, parse(text)->prefix_.begin());
+  };
+  return is_within("127.0.0.0", 13) || is_within("::1", 16);
+}
+
+bool is_loopback_host(const std::string& host) {
+  const auto network = IpNetwork::parse(host);
+  return host == "localhost" || (network && network->is_loopback());
+}
+
 bool IpNetwork::contains(const SocketAddress& address) const {
   const auto bytes = get_ipv6_bytes(address);
   if (!bytes) return false;

@@ -56,10 +56,14 @@ class IpNetwork {
   /// Accepts ADDRESS/PREFIX_LENGTH, or ADDRESS for one host.
   static NetResult<IpNetwork> parse(std::string_view text);
   [[nodiscard]] bool contains(const SocketAddress& address) const;
+  [[nodiscard]] bool is_loopback() const;
 
  private:
   std::array<uint8_t, 16> prefix_{};
   unsigned prefix_length_ = 0;
 };
+
+/// Whether `host` is "localhost" or a loopback address.
+[[nodiscard]] bool is_loopback_host(const std::string& host);
 
 }  // namespace rangefs

@@ -77,6 +77,20 @@ std::string format_name(const X509_NAME* name) {
   return get_text(text);
 }
 
+/// The number of objects with one of the labels that `text` begins or ends, whether or not validly.
+size_t count_pem_objects(std::string_view text, std::initializer_list<std::string_view> labels) {
+  const auto count_boundaries = [&](std::string_view keyword) {
+    size_t count = 0;
+    for (size_t offset = 0; (offset = text.find(keyword, offset)) != std::string_view::npos;) {
+      offset += keyword.size();
+      count += std::ranges::any_of(
+          labels, [&](std::string_view label) { return text.substr(offset).starts_with(label); });
+    }
+    return count;
+  };
+  return std::max(count_boundaries("BEGIN "), count_boundaries("END "));
+}
+
 CalendarTime convert_time(const ASN1_TIME* time) {
   tm fields{};
   ASN1_TIME_to_tm(time, &fields);
@@ -116,6 +130,20 @@ std::string take_openssl_error() {
   if (ERR_SYSTEM_ERROR(code)) return std::generic_category().message(ERR_GET_REASON(code));
   const char* reason = ERR_reason_error_string(code);
   return reason != nullptr ? reason : "unknown error";
+}
+
+bool is_attribute_type(const std::string& type) {
+  if (OBJ_sn2nid(type.c_str()) != NID_undef) return true;
+  // The identifiers of the known types are consecutive, with a few gaps.
+  const int end_nid = OBJ_new_nid(0);
+  bool is_known = false;
+  for (int nid = NID_undef + 1; nid < end_nid && !is_known; ++nid) {
+    const char* name = OBJ_nid2sn(nid);
+    is_known = name != nullptr && strcasecmp(name, type.c_str()) == 0;
+  }
+  ERR_clear_error();
+  // An unknown type is printed as its object identifier.
+  return is_known || (!type.empty() && type.find_first_not_of(".0123456789") == std::string::npos);
 }
 
 Certificate::Certificate(X509* certificate) : certificate_(certificate, X509_free) {
@@ -167,6 +195,9 @@ NetResult<PemObjects> PemObjects::parse(std::string_view text) {
   if (text.find(char{V_ASN1_OBJECT}) != std::string_view::npos) {
     return make_net_error(EINVAL, "it has DER or other binary data; convert that to PEM");
   }
+  if (text.find('\0') != std::string_view::npos) {
+    return make_net_error(EINVAL, "it has NUL bytes, as UTF-16 does; save it as ASCII");
+  }
   const UniqueBio input{BIO_new_mem_buf(text.data(), text.size()), BIO_free};
   STACK_OF(X509_INFO)* entries = PEM_X509_INFO_read_bio(input.get(), nullptr, nullptr, nullptr);
   if (entries == nullptr) return make_net_error(EINVAL, take_openssl_error());
@@ -179,6 +210,13 @@ NetResult<PemObjects> PemObjects::parse(std::string_view text) {
     }
   }
   sk_X509_INFO_pop_free(entries, X509_INFO_free);
+  if (count_pem_objects(text, {"X509 CRL"}) != objects.revocation_lists.size() ||
+      count_pem_objects(text, {"CERTIFICATE-", "X509 CERTIFICATE", "TRUSTED CERTIFICATE"}) !=
+          objects.certificates.size()) {
+    return make_net_error(EINVAL,
+                          "a certificate or revocation list in it is not valid PEM; each needs its "
+                          "-----BEGIN and -----END lines, without indentation");
+  }
   return objects;
 }
 

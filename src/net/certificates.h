@@ -25,6 +25,9 @@ CalendarTime get_calendar_time();
 
 enum class TlsRole { kClient, kServer };
 
+/// Whether a subject can have `type`, in any letter case, before an equals sign.
+[[nodiscard]] bool is_attribute_type(const std::string& type);
+
 /// Thread-safe; copies share one OpenSSL object.
 class Certificate {
  public:

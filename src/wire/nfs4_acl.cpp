@@ -136,7 +136,8 @@ uint32_t evaluate_rules(std::span<const Rule> rules, const AclEntry& principal,
   return allowed;
 }
 
-/// A special principal without a rule gets its permissions from `fallback`, if that is set.
+/// A special principal without a rule gets its permissions from `fallback`, if that is set, less
+/// those that a rule may deny to it.
 Acl::Result build_acl(std::span<const Rule> rules, const Acl& fallback, uint32_t owner_uid) {
   std::vector<AclEntry> entries{{AclTag::kOwner}, {AclTag::kOwningGroup}, {AclTag::kOther}};
   for (const Rule& rule : rules) entries.push_back({rule.entry.tag, rule.entry.id});
@@ -149,12 +150,16 @@ Acl::Result build_acl(std::span<const Rule> rules, const Acl& fallback, uint32_t
       return rule.entry.tag == entry.tag || rule.entry.tag == AclTag::kOther;
     });
     if (fallback && !has_rule) {
-      entry.permissions =
-          std::ranges::find(fallback.get_entries(), entry.tag, &AclEntry::tag)->permissions;
+      std::vector<Rule> extended_rules{rules.begin(), rules.end()};
+      extended_rules.push_back(
+          {*std::ranges::find(fallback.get_entries(), entry.tag, &AclEntry::tag)});
+      entry.permissions = evaluate_rules(extended_rules, entry, owner_uid);
     }
     if (entry.is_named() || is_group(entry.tag)) mask |= entry.permissions;
   }
-  // Under an empty mask, the named users would get the permissions of other users.
+  // Under an empty mask, the named users would get the permissions of other users. A new file's
+  // mode narrows the mask of a default ACL, so that one has all of those.
+  if (fallback) mask |= entries.back().permissions;
   if (entries.size() > kSpecialPrincipals.size()) {
     entries.push_back({AclTag::kMask, 0, mask != 0 ? mask : entries.back().permissions});
   }

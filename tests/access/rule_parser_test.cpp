@@ -27,6 +27,11 @@ TEST(RuleParserTest, ErrorsNameTheLineAndTheKey) {
       {"read_only = 'yes'", "rules:3: read_only: the value must be true or false"},
       {"certificate = 'desktop-17'", "rules:3: certificate: \"desktop-17\" is not a subject"},
       {"certificate = 'CN = a'", "rules:3: certificate: \"CN = a\" is not a subject"},
+      {"certificate = 'CN=a '", "rules:3: certificate: \"CN=a \" is not a subject"},
+      {"certificate = 'CN=a,O=Firm,Ltd'", "rules:3: certificate: \"CN=a,O=Firm,Ltd\" is not a"},
+      {"certificate = 'CN=a,S=Bavaria'", "rules:3: certificate: \"CN=a,S=Bavaria\" is not a"},
+      {"certificate = 'laptop-*'", "rules:3: certificate: \"laptop-*\" is not a subject"},
+      {"certificate = 'DNS:a '", "rules:3: certificate: \"DNS:a \" is not a subject"},
       {"[[client]]\nread_only = true", "rules:3: client: a rule needs the key certificate or"},
       {"[[client]]\nnetwork = 'office'", "rules:4: network: invalid network"},
   };

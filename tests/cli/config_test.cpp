@@ -33,6 +33,17 @@ TEST_F(ConfigTest, NewConnectionMayBeSilentForOneLease) {
             std::chrono::seconds{200});
 }
 
+TEST_F(ConfigTest, LoopbackAndTrustedNetworksNeedNoTls) {
+  for (const char* options :
+       {"--allow-network=127.1.0.0/16 --allow-network=::1 --monitor=[::1]:1",
+        "--allow-network=10.0.0.0/8 --monitor=0.0.0.0:1 --trust-allowed-networks"}) {
+    CLI::App command;
+    ServeConfigParser parser(command);
+    command.parse(std::string{"--data-dir=data "} + options);
+    EXPECT_TRUE(parser.load_config()) << options;
+  }
+}
+
 TEST_F(ConfigTest, ErrorsNameTheLineAndTheKey) {
   const std::pair<std::string_view, std::string_view> test_cases[] = {
       {"lease_second = 5", "serve.toml:2: lease_second: unknown key"},
@@ -45,6 +56,9 @@ TEST_F(ConfigTest, ErrorsNameTheLineAndTheKey) {
       {"listen = []", "serve.toml:2: listen: at least one address"},
       {"listen = 'a:b'", "serve.toml:2: listen: invalid address \"a:b\""},
       {"allow_network = ['10.0.0.0/40']", "serve.toml:2: allow_network: invalid network"},
+      {"allow_network = ['127.0.0.0/7']",
+       "serve.toml:2: allow_network: every user of another host"},
+      {"monitor = '0.0.0.0:9249'", "serve.toml:2: monitor: every user of another host"},
       {"monitor = 'localhost'", "serve.toml:2: monitor: \"localhost\" is not HOST:PORT"},
       {"log_level = 'loud'", "serve.toml:2: log_level: \"loud\" is not"},
       {"require_tls = true", "serve.toml:2: require_tls: also requires tls_ca, tls_certificate"},

@@ -86,6 +86,7 @@ class Deployment:
             f"--data-dir={data_directory}",
             f"--listen={self.server_hosts[data_directory].address}:{NFS_PORT}",
             f"--allow-network={SUBNET}",
+            "--trust-allowed-networks",
             f"--lease-seconds={self.options.lease_seconds}",
             "--no-root-squash",
             "--threads=2",

@@ -30,7 +30,9 @@ TEST(Nfs4AclTest, DeniesWhatLaterEntriesWouldAdd) {
 TEST(Nfs4AclTest, EveryAclWhoseMaskHidesNothingSurvivesBothConversions) {
   for (uint32_t bits = 0; bits < 1U << 15; ++bits) {
     const auto get_permissions = [&](int index) { return bits >> 3 * index & 7; };
-    const uint32_t mask = get_permissions(1) | get_permissions(2) | get_permissions(3);
+    // The mask of a default ACL also has the permissions of other users.
+    const uint32_t mask = get_permissions(1) | get_permissions(2) | get_permissions(3) |
+                          (bits % 2 == 0 ? 0 : get_permissions(4));
     if (mask == 0) continue;
     const Acl acl = Acl::create({{AclTag::kOwner, 0, get_permissions(0)},
                                  {AclTag::kUser, 7, get_permissions(1)},
@@ -59,6 +61,23 @@ TEST(Nfs4AclTest, ADefaultAclTakesMissingClassesFromTheAccessAcl) {
   EXPECT_EQ(convert_to_text({{kAllow, 0, kRead | kWrite, "OWNER@"}, {kAllow, 3, kRead, "7"}}),
             "user::rw-,user:7:r--,group::---,mask::r--,other::--- "
             "user::rw-,user:7:r--,group::---,mask::r--,other::---");
+}
+
+TEST(Nfs4AclTest, AnInheritedDenialBindsTheClassesThatItCanConcern) {
+  constexpr uint32_t kInheritOnly = 0xb;
+  EXPECT_EQ(
+      convert_to_text(
+          {{kDeny, kInheritOnly | kGroup, kRead, "7"}, {kAllow, 0, kRead | kWrite, "GROUP@"}}),
+      "user::---,group::rw-,other::--- user::---,group::-w-,group:7:---,mask::-w-,other::---");
+}
+
+TEST(Nfs4AclTest, AnInheritedDenialSurvivesAModeWithoutExecutePermission) {
+  constexpr uint32_t kInheritOnly = 0xb;
+  constexpr uint32_t kExecute = 0x20;
+  EXPECT_EQ(convert_to_text({{kDeny, kInheritOnly, kRead | kExecute, "7"},
+                             {kDeny, kInheritOnly, kRead, "GROUP@"},
+                             {kAllow, kInheritOnly, kRead | kExecute, "EVERYONE@"}}),
+            "user::---,group::---,other::--- user::--x,user:7:---,group::--x,mask::r-x,other::r-x");
 }
 
 TEST(Nfs4AclTest, RefusesWhatPosixCannotExpress) {

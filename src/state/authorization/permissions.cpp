@@ -114,7 +114,7 @@ Status authorize_update(const Credentials& caller, const FileMetadata& file,
   if (!caller.is_root()) {
     if (update.mode && !caller.is_in_group(update.gid.value_or(file.gid))) *update.mode &= ~S_ISGID;
     // Clients clear set-ID bits with SETATTR before they write, which any writer may do.
-    const bool is_set_id_clearing = update.mode &&
+    const bool is_set_id_clearing = update.mode && file.type == FileType::kRegular &&
                                     update.mode == get_mode_after_write(caller, file) &&
                                     check_access(caller, file, kMayWrite) == Status::kOk;
     const bool requires_owner = changes_ownership || (update.mode && !is_set_id_clearing);

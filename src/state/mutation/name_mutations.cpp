@@ -18,12 +18,7 @@ constexpr Duration kReplacedFileRetention = std::chrono::seconds{2};
 Status check_unlink_access(const Compound& compound, const FileMetadata& directory,
                            const FileMetadata& file) {
   RANGEFS_RETURN_IF_ERROR(check_unlink_permissions(compound.caller, directory, file));
-  // Only the administrator changes the volume map.
-  if (file.volume_id != directory.volume_id) return Status::kXDev;
-  if (file.type != FileType::kDirectory) return Status::kOk;
-  ServerState& server = compound.get_server();
-  const std::shared_lock lock{server.volume_mutex};
-  return server.referral_ancestor_ids.contains(file.file_id) ? Status::kPerm : Status::kOk;
+  return is_fixed_by_volume_map(compound, directory, file) ? Status::kPerm : Status::kOk;
 }
 
 /// A directory's quota would end with it, and only the administrator removes a quota.
@@ -48,8 +43,19 @@ std::string format_entry_path(const Compound& compound, DirectoryEntry entry) {
 
 }  // namespace
 
+bool is_fixed_by_volume_map(const Compound& compound, const FileMetadata& directory,
+                            const FileMetadata& file) {
+  if (file.volume_id != directory.volume_id) return true;
+  if (file.type != FileType::kDirectory) return false;
+  ServerState& server = compound.get_server();
+  const std::shared_lock lock{server.volume_mutex};
+  return server.referral_ancestor_ids.contains(file.file_id);
+}
+
 Status CreateMutation::check_access() {
-  return authorize_creation(compound_.caller, entry_.directory, file_);
+  // OPEN reads the directory before it takes the namespace mutex.
+  RANGEFS_ASSIGN_OR_RETURN(directory, compound_.get_store().get_metadata(entry_.directory.file_id));
+  return authorize_creation(compound_.caller, directory, file_);
 }
 
 Status CreateMutation::wait_for_conflicts() {

@@ -15,6 +15,11 @@ struct DirectoryEntry {
   std::string_view name;
 };
 
+/// Whether `file`, an entry of `directory`, is a volume's root or above another group's volume. Its
+/// rename gets kPerm, because after kXDev `mv` would copy its files and remove them.
+[[nodiscard]] bool is_fixed_by_volume_map(const Compound& compound, const FileMetadata& directory,
+                                          const FileMetadata& file);
+
 /// CREATE, and an OPEN that creates.
 class CreateMutation final : public Mutation {
  public:

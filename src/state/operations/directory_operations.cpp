@@ -127,9 +127,12 @@ Status execute_operation(Compound& compound, const nfs::RenameArgs& args) {
                            get_modified_directory(compound, compound.saved, args.source_name));
   RANGEFS_ASSIGN_OR_RETURN(target_directory,
                            get_modified_directory(compound, compound.current, args.target_name));
-  if (source_directory.volume_id != target_directory.volume_id) return Status::kXDev;
   RANGEFS_ASSIGN_OR_RETURN(source,
                            lookup_child(compound, source_directory.file_id, args.source_name));
+  if (source_directory.volume_id != target_directory.volume_id) {
+    return is_fixed_by_volume_map(compound, source_directory, source) ? Status::kPerm
+                                                                      : Status::kXDev;
+  }
   const auto target = lookup_child(compound, target_directory.file_id, args.target_name);
   RANGEFS_RETURN_IF_ERROR(check_expected_directory(compound, target ? target->file_id : 0));
   if (target && has_flag(compound, nfs::kNameNoReplace)) return Status::kExist;

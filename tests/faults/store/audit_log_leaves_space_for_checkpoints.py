@@ -11,14 +11,14 @@ import os
 from store_harness import (IS_CONTROL, MIB, OK, Server, format_status, get_free_bytes, get_status,
                            poll_until, run_scenario)
 
-NFS4ERR_NOSPC = 28
+NFS4ERR_NOSPC, MAX_RENAME_COUNT = 28, 4000
 
 
 def run(workspace):
     disk = workspace.mount_tmpfs(700)
     server = Server(workspace, disk + "/data").start()
-    client, names = server.connect(), ["open", "closed"]
-    client.create_file("open")
+    client, names = server.connect(), ["o" * 250, "c" * 250]
+    client.create_file(names[0])
     client.create_file("obsolete")
     with open(disk + "/other", "wb") as other_file:
         if not IS_CONTROL:
@@ -34,12 +34,14 @@ def run(workspace):
         with open(server.data_directory + "/audit.log") as audit_log:
             return "/obsolete" in audit_log.read()
 
-    is_refused = poll_until(lambda: rename_file() == NFS4ERR_NOSPC, 10, 0.1)
+    is_refused = any(rename_file() == NFS4ERR_NOSPC for _ in range(MAX_RENAME_COUNT))
     removal_status = get_status(client.remove_name, "obsolete")
     os.unlink(disk + "/other")
     has_recovered = poll_until(lambda: rename_file() == OK and has_removal_event(), 20, 0.1)
+    # It has every event that audit.log did not take.
+    os.truncate(server.log_path, 0)
     return (
-        bool(is_refused) != IS_CONTROL and removal_status == OK and has_recovered,
+        is_refused != IS_CONTROL and removal_status == OK and has_recovered,
         "renames are refused, the removal succeeds, and its event is written later",
         f"is_refused={is_refused}, removal: {format_status(removal_status)}, {has_recovered=}",
     )
