@@ -2,8 +2,8 @@
 """A file's new owner may call `chmod`, although another thread takes an older LOOKUP reply late.
 
 A preloaded library withholds the reply to a lookup, as if its thread did not run. Another client
-gives the file to a user, whose `chmod` sends its own LOOKUP. While that is pending, the kernel takes
-the first reply, and so discards the second. With --control that lookup ends before the `chown`.
+gives the file to a user, whose `chmod` sends its own LOOKUP. While that is pending, the kernel
+takes the first reply, and so discards the second. With --control that lookup ends before the chown.
 """
 
 import os
