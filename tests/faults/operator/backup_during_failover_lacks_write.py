@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A backup that starts on a standby during a failover does not wait for resent unstable writes.
 
-The primary loses its links to the standbys, acknowledges an unstable write, and is killed. The
+The primary loses its streams to the standbys, acknowledges an unstable write, and is paused. The
 writer is paused for 3 s. The backups of both standbys start before one of them has taken over.
 --control starts them after the takeover.
 """
@@ -22,8 +22,8 @@ from operator_harness import (
 RECORD = b"unstable record"
 
 
-def drop_replication_packets():
-    rules = "tcp dport 3050-3052 drop; tcp sport 3050-3052 drop;"
+def drop_packets(port):
+    rules = f"tcp dport {port} drop; tcp sport {port} drop;"
     chain = f"chain input {{ type filter hook input priority 0; {rules} }};"
     table = f"table inet partition {{ {chain} }}\n"
     subprocess.run(["nft", "-f", "-"], text=True, check=True, input=table)
@@ -38,13 +38,12 @@ def check_backups(workspace):
         f"file = rangefs.Client({group.address.split(',')}).open('/ledger', 'c+');"
         "lock = file.lock(); file.write(0, b'stable record', stable=True)"
     )
-    drop_replication_packets()
+    drop_packets(3050 + group.members.index(failed))
     writer.run_source(f"file.write(4096, {RECORD}, stable=False)")
     writer.pause_process()
-    failed.stop(signal.SIGKILL)
-    subprocess.run(["nft", "delete", "table", "inet", "partition"], check=True)
+    failed.process.send_signal(signal.SIGSTOP)
     if IS_CONTROL:
-        wait_until(lambda: group.find_primary(2), 60)
+        wait_until(lambda: any(member.check_serving() for member in standbys), 60)
     backups = {
         member.name: workspace.start_process(
             [get_program(), "backup", workspace.get_path(member.name + ".rangefs")]
