@@ -2,7 +2,8 @@
  *
  * A host starts to use one group, and unlocks in another. The unlock's drain must include the first
  * group if the host has begun a change there. That group's lists can be delayed and reordered. It
- * fails over once, and its replaced primary keeps running. The root group restarts once.
+ * fails over once, and its replaced primary keeps running. The root group restarts once,
+ * with the list that it has made durable, or without one after a restore or an upgrade.
  *
  * Each WITHOUT_* macro removes one safeguard. */
 
@@ -19,9 +20,9 @@ bool list_has_host[LIST_COUNT];
 byte list_primary[LIST_COUNT], list_root[LIST_COUNT];
 #define VERSION(index) (1 + list_primary[index] * LIST_COUNT + index)
 
-/* The root group. A `registry_version` of 0 means that it has no list. */
+/* The root group. A `registry_version` of 0 means that this instance has received no list. */
 byte root, registry_version;
-bool registry_has_host, has_missed_change;
+bool has_list, registry_has_host, has_durable_list, has_durable_host, has_missed_change;
 
 #ifdef WITHOUT_LEASE_CHECK
 #define MAY_SEND(sender) (sender <= primary)
@@ -32,7 +33,14 @@ bool registry_has_host, has_missed_change;
 #ifdef WITHOUT_UNLISTED_GROUPS
 #define IS_GROUP_NAMED registry_has_host
 #else
-#define IS_GROUP_NAMED (registry_has_host || registry_version == 0)
+#define IS_GROUP_NAMED (registry_has_host || !has_list)
+#endif
+
+#ifdef WITHOUT_DURABLE_LIST
+#define MAY_CONFIRM(index) (list_state[index] == APPLIED)
+#else
+#define MAY_CONFIRM(index) \
+  (list_state[index] == APPLIED && list_root[index] == root && (has_durable_host || !list_has_host[index]))
 #endif
 
 inline send_list(sender) {
@@ -41,7 +49,7 @@ inline send_list(sender) {
 }
 
 inline apply_list(index) {
-  list_state[index] = APPLIED;
+  list_state[index] = APPLIED; has_list = true;
   if
 #ifdef WITHOUT_VERSIONS
   :: true -> registry_version = VERSION(index); registry_has_host = false
@@ -75,12 +83,15 @@ active proctype run_system() {
   :: d_step { MAY_APPLY(0) -> apply_list(0) }
   :: d_step { MAY_APPLY(1) -> apply_list(1) }
   :: d_step { MAY_APPLY(2) -> apply_list(2) }
-  :: d_step { list_state[0] == APPLIED -> confirm_list(0) }
-  :: d_step { list_state[1] == APPLIED -> confirm_list(1) }
-  :: d_step { list_state[2] == APPLIED -> confirm_list(2) }
+  :: d_step { MAY_CONFIRM(0) -> confirm_list(0) }
+  :: d_step { MAY_CONFIRM(1) -> confirm_list(1) }
+  :: d_step { MAY_CONFIRM(2) -> confirm_list(2) }
   /* The host's row is durable before the reply to its CREATE_SESSION. */
   :: d_step { primary == 0 -> primary = 1; has_host[1] = has_host[0] }
-  :: d_step { root == 0 -> root = 1; registry_version = 0; registry_has_host = false }
+  :: d_step { has_list -> has_durable_list = true; has_durable_host = registry_has_host }
+  :: d_step { root == 0 -> root = 1; registry_version = 0; has_list = has_durable_list;
+              registry_has_host = has_durable_host }
+  :: d_step { root == 0 -> root = 1; registry_version = 0; has_list = false; registry_has_host = false }
   :: d_step { has_change && !IS_GROUP_NAMED -> has_missed_change = true }
   od
 }

@@ -17,6 +17,8 @@ namespace {
 constexpr std::chrono::seconds kEtcdTimeout{1};
 constexpr std::chrono::milliseconds kPollInterval{250};
 constexpr std::chrono::milliseconds kPendingPollInterval{50};
+/// Each write adds a revision to etcd, so a notice gets there only if the direct call has failed.
+constexpr std::chrono::milliseconds kNoticePublicationDelay{500};
 /// With the root group's name, the key of the FenceTable.
 constexpr const char* kKeyPrefix = "/client-fences/";
 
@@ -58,6 +60,8 @@ void FenceService::detach_server() {
   store_ = nullptr;
   peers_.reset();
   imports_.clear();
+  has_requested_former_hosts_ = false;
+  notice_times_.clear();
   drains_.detach_server();
 }
 
@@ -96,7 +100,7 @@ ClusterResult<bool> FenceService::update_table() {
   // After the read, so that a replaced primary cannot overwrite its successor's entry.
   if (!has_lease_()) return false;
   FenceTable table = *previous;
-  confirm_notices(table);
+  deliver_notices(table);
   const bool is_pending = exchange_fences(table);
   if (table == *previous) return is_pending;
   // The next update repeats this one if another group has changed the table.
@@ -104,19 +108,29 @@ ClusterResult<bool> FenceService::update_table() {
       .map([](const EtcdClient::Entry& /*written*/) { return true; });
 }
 
-void FenceService::confirm_notices(const FenceTable& table) {
-  if (!table.contains(group_) || table.at(group_).lease_notices.empty()) return;
+void FenceService::deliver_notices(const FenceTable& table) {
+  std::unique_lock lock{mutex_};
+  if (!peers_) return;
+  const std::vector<LeaseNotice> notices = server_->list_lease_notices();
+  auto previous_times = std::exchange(notice_times_, {});
+  for (const LeaseNotice& notice : notices) {
+    notice_times_[notice.id] =
+        previous_times.try_emplace(notice.id, BootClock::now()).first->second;
+  }
+  if (notices.empty()) return drains_.send_notices({}, {});
+  lock.unlock();
   // A mount can use a group that the applied map lacks.
   const auto map = maps_.read_map();
   if (!map) return;
-  const std::scoped_lock lock{mutex_};
+  lock.lock();
   if (!peers_) return;
   std::set<std::string> groups = peers_->list_groups();
   for (const VolumeEntry& volume : map->volumes) {
     if (volume.state >= VolumeState::kLinking && volume.group != group_)
       groups.insert(volume.group);
   }
-  for (const LeaseNotice& notice : table.at(group_).lease_notices) {
+  drains_.send_notices(notices, groups);
+  for (const LeaseNotice& notice : notices) {
     if (std::ranges::all_of(groups, [&](const std::string& group) {
           return table.contains(group) && table.at(group).applied_notice_ids.contains(notice.id);
         })) {
@@ -140,19 +154,31 @@ void FenceService::exchange_notices(FenceTable& table) {
     own.applied_notice_ids = std::move(applied_ids);
   }
   own.lease_notices = server_->list_lease_notices();
+  std::erase_if(own.lease_notices, [&](const LeaseNotice& notice) {
+    const auto entry = notice_times_.find(notice.id);
+    return entry == notice_times_.end() ||
+           BootClock::now() < entry->second + kNoticePublicationDelay;
+  });
 }
 
 bool FenceService::exchange_fences(FenceTable& table) {
   const std::scoped_lock lock{mutex_};
   if (!has_peer_groups()) return false;
   GroupFences& own = table[group_];
+  if (server_->needs_former_hosts() && !std::exchange(has_requested_former_hosts_, true)) {
+    server_->restore_fences(own.fence_ids);
+    drains_.request_former_hosts(group_ == root_group_ ? peers_->list_groups()
+                                                       : std::set{root_group_});
+  }
   bool is_import_pending = false;
   for (const auto& [group, other] : table) {
     if (group == group_) continue;
     Import& import = imports_[group];
-    if (std::exchange(import.version, other.version) != other.version) {
-      server_->import_fences(group, other.fence_ids);
-      import.position = store_->get_last_position();
+    const uint64_t applied_version = get_applied_version(table, group, group_);
+    if (import.version != other.version || import.applied_version != applied_version) {
+      server_->import_fences(group, other.fence_ids, applied_version);
+      if (import.version != other.version) import.position = store_->get_last_position();
+      import = {other.version, applied_version, import.position};
     }
     if (store_->get_durable_position() >= import.position) {
       own.applied_versions[group] = import.version;
@@ -173,7 +199,7 @@ bool FenceService::exchange_fences(FenceTable& table) {
   own.fence_ids = std::move(fences.fence_ids);
   drains_.add_peer_groups(exchanging_groups);
   exchange_notices(table);
-  return is_import_pending || !fences.is_confirmed || !own.lease_notices.empty();
+  return is_import_pending || !fences.is_confirmed || !notice_times_.empty();
 }
 
 }  // namespace rangefs

@@ -15,8 +15,8 @@ namespace rangefs {
 /// Carries the fences of Linux kernel clients (state/linux_compat/fences.h) from the group that
 /// owns them to all others, and the confirmations back, on its own thread. They pass through one
 /// FenceTable in etcd, which only primaries change, and which they restore from their stores.
-/// The same table carries the notices of state/session/change_leases.h, and shows which groups take
-/// part in the DrainExchange. Thread-safe.
+/// The same table shows which groups take part in the DrainExchange, and carries those notices of
+/// state/session/change_leases.h which that exchange fails to deliver. Thread-safe.
 class FenceService {
  public:
   /// `has_lease` runs on the service's thread, and tells whether this member may act as primary.
@@ -35,6 +35,7 @@ class FenceService {
  private:
   struct Import {
     uint64_t version = 0;
+    uint64_t applied_version = 0;  ///< Of this group's fences, in the entry with `version`.
     LogPosition position = 0;
   };
 
@@ -47,7 +48,8 @@ class FenceService {
   bool exchange_fences(FenceTable& table);
   /// Applies the other groups' notices, and updates this group's entry. Requires `mutex_`.
   void exchange_notices(FenceTable& table);
-  void confirm_notices(const FenceTable& table);
+  /// Starts the delivery of the server's notices, and confirms those that `table` shows as applied.
+  void deliver_notices(const FenceTable& table);
   /// Requires `mutex_`.
   [[nodiscard]] bool has_peer_groups() const { return peers_ && !peers_->list_groups().empty(); }
 
@@ -61,6 +63,8 @@ class FenceService {
   Store* store_ = nullptr;
   std::optional<PeerGroups> peers_;        ///< From the first `apply_map` for the attached server.
   std::map<std::string, Import> imports_;  ///< By group, into the attached server.
+  bool has_requested_former_hosts_ = false;
+  std::map<uint64_t, TimePoint> notice_times_;  ///< By ID: when the server first listed it.
 
   // Used by the thread.
   EtcdClient etcd_;

@@ -106,15 +106,26 @@ class NfsServer {
   [[nodiscard]] FenceList get_own_fences() const;
   /// `applied_versions` has the version of this group's fences that each peer group has stored.
   void confirm_fences(std::span<const uint64_t> applied_versions);
-  /// Replaces the fences that `group` owns. `fence_ids` is sorted.
-  void import_fences(const std::string& group, std::span<const uint64_t> fence_ids);
+  /// Adds the fences that `group` owns. `fence_ids` is sorted, and `applied_version` is the version
+  /// of this group's fences that `group` had stored when it made that list. A fence that the list
+  /// lacks ends only once `applied_version` proves that the list is newer than that fence.
+  void import_fences(const std::string& group, std::span<const uint64_t> fence_ids,
+                     uint64_t applied_version);
+
+  // The Linux clients from before a restore; see state/linux_compat/former_hosts.h.
+  /// While true, the grace period does not end in a cluster.
+  [[nodiscard]] bool needs_former_hosts() const;
+  /// `fence_ids` has every host that may have used this group.
+  void set_former_hosts(std::span<const uint64_t> fence_ids);
+  /// For the fences that this group owned before the restore.
+  void restore_fences(std::span<const uint64_t> fence_ids);
 
   // The drains of Linux clients; see state/linux_compat/host_drains.h and peer_drains.h.
   /// Call before the first request. `on_work` runs, under a mutex of the server, for each new
   /// request and each new host. With `registers_hosts`, a new host waits for `confirm_hosts`.
   void set_peer_work_handler(std::function<void()> on_work, bool registers_hosts);
   [[nodiscard]] bool has_unregistered_hosts() const;
-  /// The sorted fence IDs of all hosts that may have a session.
+  /// The sorted fence IDs and boot IDs of all hosts that may have a session.
   [[nodiscard]] std::vector<uint64_t> list_hosts() const;
   /// Call once the root group has `fence_ids`, a result of `list_hosts`.
   void confirm_hosts(std::span<const uint64_t> fence_ids);

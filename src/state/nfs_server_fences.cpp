@@ -1,6 +1,7 @@
 // The methods of NfsServer for what the groups of a cluster exchange.
 
 #include "state/linux_compat/fences.h"
+#include "state/linux_compat/former_hosts.h"
 #include "state/linux_compat/host_drains.h"
 #include "state/linux_compat/lock_users.h"
 #include "state/linux_compat/peer_drains.h"
@@ -27,9 +28,25 @@ void NfsServer::confirm_fences(std::span<const uint64_t> applied_versions) {
   rangefs::confirm_fences(state_->kernel_clients, applied_versions);
 }
 
-void NfsServer::import_fences(const std::string& group, std::span<const uint64_t> fence_ids) {
+void NfsServer::import_fences(const std::string& group, std::span<const uint64_t> fence_ids,
+                              uint64_t applied_version) {
   const std::scoped_lock lock{state_->kernel_clients.mutex};
-  rangefs::import_fences(*state_, group, fence_ids);
+  rangefs::import_fences(*state_, group, fence_ids, applied_version);
+}
+
+bool NfsServer::needs_former_hosts() const {
+  const std::scoped_lock lock{state_->kernel_clients.mutex};
+  return rangefs::needs_former_hosts(state_->kernel_clients);
+}
+
+void NfsServer::set_former_hosts(std::span<const uint64_t> fence_ids) {
+  const std::scoped_lock lock{state_->kernel_clients.mutex};
+  rangefs::set_former_hosts(state_->kernel_clients, fence_ids);
+}
+
+void NfsServer::restore_fences(std::span<const uint64_t> fence_ids) {
+  const std::scoped_lock lock{state_->kernel_clients.mutex};
+  rangefs::restore_fences(*state_, fence_ids);
 }
 
 void NfsServer::set_peer_work_handler(std::function<void()> on_work, bool registers_hosts) {

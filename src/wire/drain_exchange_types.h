@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "wire/xdr.h"
+
 namespace rangefs {
 
 /// A procedure of the NFS program, on a connection that both sides have authenticated with their
@@ -36,13 +38,52 @@ struct DrainProgress {
   std::vector<std::string> groups;  ///< From the root group: the others that the host may use.
 };
 
+/// See state/session/change_leases.h.
+struct ExchangedNotice {
+  uint64_t id = 0;
+  std::vector<uint64_t> mount_ids;
+};
+
 struct ExchangeArgs {
+  /// Release 0.5.0 neither sends nor reads these fields.
+  struct Extension {
+    /// A restored group asks for the hosts that may have used it.
+    std::optional<std::string> restored_group;
+    std::vector<ExchangedNotice> notices;
+  };
+
   std::optional<HostList> hosts;  ///< For the root group.
   std::vector<DrainQuery> drains;
+  std::optional<Extension> extension;
+
+  static void code_fields(XdrWriter& writer, const ExchangeArgs& args) {
+    writer(args.hosts, args.drains);
+    if (args.extension) writer(*args.extension);
+  }
+  static void code_fields(XdrReader& reader, ExchangeArgs& args) {
+    reader(args.hosts, args.drains);
+    if (!reader.get_remaining().empty()) args.extension = reader.read_value<Extension>();
+  }
 };
 
 struct ExchangeResult {
+  /// Answers that of the arguments, whose notices have been applied.
+  struct Extension {
+    bool is_list_durable = true;  ///< If false, the caller must send `hosts` again.
+    std::vector<uint64_t> former_host_ids;
+  };
+
   std::vector<DrainProgress> drains;
+  std::optional<Extension> extension;
+
+  static void code_fields(XdrWriter& writer, const ExchangeResult& result) {
+    writer(result.drains);
+    if (result.extension) writer(*result.extension);
+  }
+  static void code_fields(XdrReader& reader, ExchangeResult& result) {
+    reader(result.drains);
+    if (!reader.get_remaining().empty()) result.extension = reader.read_value<Extension>();
+  }
 };
 
 }  // namespace rangefs

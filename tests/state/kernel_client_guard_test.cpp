@@ -4,6 +4,7 @@
 
 #include "state/protocol_fixture.h"
 #include "storage/schema/tables.h"
+#include "storage/schema/unknown_clients.h"
 
 namespace rangefs::nfs {
 namespace {
@@ -363,6 +364,49 @@ TEST_F(PendingChangeTest, UnlockWaitsForTheRetryOfARename) {
   EXPECT_EQ(kernel_->get_reply(send_unlock()).status, Status::kOk);
 }
 
+TEST_F(PendingChangeTest, UnlockWaitsForThePauseOfARenameThatAnIdenticalOneWasTakenFor) {
+  // Linux pauses for 1.6 s after the fifth attempt.
+  for (int attempt_count = 0; attempt_count < 5; ++attempt_count) {
+    ASSERT_EQ(wait_for_status(*kernel_, send_rename(*kernel_)), Status::kGrace);
+  }
+  const TimePoint reply_time = now;
+  end_grace();
+  ASSERT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kOk);
+  while (wait_for_status(*kernel_, send_unlock()) == Status::kDelay) continue;
+  EXPECT_GT(now - reply_time, 1800ms);
+  EXPECT_LT(now - reply_time, 3s);
+}
+
+TEST_F(KernelClientGuardTest, UnlockWaitsForADrainIfTheClientHasSeveralConnections) {
+  TestClient other_connection{*this, kOwner};
+  const auto use_slot = [&](uint32_t sequence_id) {
+    const SequenceArgs sequence{kernel_->session_id, sequence_id, 1, 1};
+    ASSERT_EQ(other_connection.get_reply(other_connection.send_without_sequence(sequence)).status,
+              Status::kOk);
+  };
+  use_slot(1);
+  // Slot 1 has a request that has yet to arrive.
+  kernel_->highest_slot_id = 1;
+  EXPECT_EQ(wait_for_status(*kernel_, send_unlock()), Status::kDelay);
+  use_slot(2);
+  EXPECT_EQ(wait_for_status(*kernel_, send_unlock()), Status::kOk);
+}
+
+TEST_F(KernelClientGuardTest, ExclusiveCreateFailsForTheSameVerifierOfAnotherHost) {
+  const auto create_file = [](TestClient& client) {
+    const CreateHow create{.mode = CreateMode::kExclusive, .verifier = {1}};
+    return client
+        .call_server(PutRootFhArgs{}, OpenArgs{.share_access = kShareBoth,
+                                               .owner = {.name = "creator"},
+                                               .create = create,
+                                               .claim = {.type = ClaimType::kName, .name = "lock"}})
+        .status;
+  };
+  ASSERT_EQ(create_file(*kernel_), Status::kOk);
+  EXPECT_EQ(create_file(*kernel_), Status::kOk);
+  EXPECT_EQ(create_file(add_client("Linux NFSv4.2 laptop")), Status::kExist);
+}
+
 TEST_F(PendingChangeTest, UnlockDoesNotWaitForALaterWrite) {
   ASSERT_EQ(wait_for_status(*kernel_, send_write(*kernel_, ledger_)), Status::kGrace);
   ASSERT_EQ(wait_for_status(*kernel_, send_unlock()), Status::kDelay);
@@ -618,6 +662,25 @@ TEST_P(ArrivalOrderTest, UnlockDoesNotWaitForAnXidThatWasNeverSent) {
   EXPECT_EQ(unlock_guard(3, 0), Status::kOk);
 }
 
+TEST_P(ArrivalOrderTest, RequestThatFailsInSequenceIsNoGap) {
+  set_next_counter(1);
+  const uint32_t xid = kernel_->send_without_sequence(SequenceArgs{kernel_->session_id, 9, 1, 1});
+  ASSERT_EQ(kernel_->get_reply(xid).status, Status::kSeqMisordered);
+  EXPECT_EQ(unlock_guard(2, 1), Status::kOk);
+}
+
+TEST_P(ArrivalOrderTest, UnlockWaitsForTheRetryOfAWriteThatFailsInSequence) {
+  const PutFhArgs file{ledger_.filehandle};
+  const WriteArgs write{ledger_.stateid, 0, Stability::kFileSync, "old"};
+  set_next_counter(1);
+  const uint32_t xid =
+      kernel_->send_without_sequence(SequenceArgs{kernel_->session_id, 9, 1, 1}, file, write);
+  ASSERT_EQ(kernel_->get_reply(xid).status, Status::kSeqMisordered);
+  EXPECT_EQ(unlock_guard(2, 1), Status::kDelay);
+  ASSERT_EQ(call_server(3, 1, file, write), Status::kOk);
+  EXPECT_EQ(unlock_guard(4, 1), Status::kOk);
+}
+
 TEST_P(ArrivalOrderTest, GapExpiresOnAHostThatIsNeverIdle) {
   EXPECT_EQ(unlock_guard(2, 1), Status::kDelay);
   uint32_t counter = 3;
@@ -852,13 +915,29 @@ TEST_F(PeerDrainTest, HostThatHasYetToReturnAfterARestartIsAwaitedForALease) {
   EXPECT_TRUE(drain_host(2s));
 }
 
-TEST_F(PeerDrainTest, RebootReplacesTheRowOfAHost) {
+TEST_F(PeerDrainTest, DrainByBootIdCoversEachHostName) {
+  const uint64_t boot_id = store->list_rows<KernelBootRow>().at(0).row.boot_id;
+  TestClient& job = add_client("Linux NFSv4.2 job-17");
+  job.answers_probes = false;
+  const uint64_t serial = server->request_drain(boot_id);
+  advance_time(1s);
+  EXPECT_FALSE(server->settle_drain(boot_id, serial));
+  job.answers_probes = true;
+  advance_time(1s);
+  EXPECT_TRUE(server->settle_drain(boot_id, serial));
+}
+
+TEST_F(PeerDrainTest, EarlierBootOfAHostDelaysNoDrain) {
   advance_time(kLease + 1s);
   server->set_has_peer_groups(false);
   ++kernel_->verifier[0];
   kernel_->establish_session();
-  EXPECT_EQ(store->list_rows<KernelHostRow>().size(), 1);
-  EXPECT_TRUE(drain_host(10ms));
+  EXPECT_TRUE(drain_host(20ms));
+  // It was another network namespace.
+  --kernel_->verifier[0];
+  kernel_->establish_session();
+  kernel_->complete_reclaims();
+  EXPECT_EQ(create_directory(*kernel_, "directory"), Status::kIo);
 }
 
 TEST_F(PeerDrainTest, RestartKeepsTheDelayedRenameOfAHostWithoutOpenFiles) {
@@ -901,6 +980,26 @@ class KernelFenceTest : public KernelClientGuardTest {
     kernel_->establish_session();
     kernel_->complete_reclaims();
     return create_directory(*kernel_, "directory");
+  }
+  /// As Linux after NFS4ERR_BADSESSION, presents the stale client ID before a CREATE_SESSION.
+  void recover_session() {
+    const auto call_server = [&](const auto& args) {
+      return kernel_->get_reply(kernel_->send_without_sequence(args));
+    };
+    const ClientId stale_client_id = kernel_->client_id;
+    kernel_->establish_session();
+    ASSERT_EQ(call_server(CreateSessionArgs{stale_client_id}).status, Status::kStaleClientid);
+    const ChannelAttributes channel{0, 4096, 4096, 0, 2, 2};
+    const Reply reply = call_server(CreateSessionArgs{kernel_->client_id, 2, 0, channel, channel});
+    call_server(
+        DestroySessionArgs{reply.get_result<CreateSessionResult>(Op::kCreateSession).session_id});
+  }
+  static void unmount_server(TestClient& client) {
+    for (const uint32_t xid :
+         {client.send_without_sequence(DestroySessionArgs{client.session_id}),
+          client.send_without_sequence(DestroyClientidArgs{client.client_id})}) {
+      ASSERT_EQ(client.get_reply(xid).status, Status::kOk);
+    }
   }
   void confirm_fences() { server->confirm_fences(std::array{server->get_own_fences().version}); }
 
@@ -972,6 +1071,129 @@ TEST_F(KernelFenceTest, EndsAtARebootButNotWhenLinuxPurgesItsState) {
   advance_time(kLease + 1s);
   ++kernel_->verifier[0];
   EXPECT_EQ(reconnect_and_change(), Status::kOk);
+  for (const FenceReport& fence : server->list_fences()) EXPECT_EQ(fence.client.client_id, 0);
+}
+
+TEST_F(KernelFenceTest, OutlastsAMountFromAnotherNetworkNamespace) {
+  ASSERT_EQ(take_lock(), Status::kOk);
+  TestClient container{*this, kOwner};
+  ++container.verifier[0];
+  container.establish_session();
+  unmount_server(container);
+  EXPECT_EQ(reconnect_and_change(), Status::kIo);
+}
+
+TEST_F(KernelFenceTest, AnotherVerifierWithTheCertificateFencesTheLockHolder) {
+  kernel_ = &add_client("Linux NFSv4.1 laptop");
+  unmount_server(*kernel_);
+  kernel_->peer_identity = "CN=laptop";
+  ASSERT_EQ(reconnect_and_change(), Status::kOk);
+  ASSERT_EQ(kernel_->lock_record(kernel_->open_file("guard"), 1), Status::kOk);
+  ++kernel_->verifier[0];
+  kernel_->establish_session();
+  --kernel_->verifier[0];
+  kernel_->establish_session();
+  kernel_->complete_reclaims();
+  EXPECT_EQ(create_directory(*kernel_, "other"), Status::kIo);
+}
+
+TEST_F(KernelFenceTest, KeepsOnlyTheLatestEarlierBootsOfAHost) {
+  for (int boot_count = 0; boot_count < 8; ++boot_count) {
+    advance_time(kLease + 1s);
+    ++kernel_->verifier[0];
+    kernel_->establish_session();
+    kernel_->complete_reclaims();
+    ASSERT_EQ(kernel_->lock_record(kernel_->open_file("guard"), 0), Status::kOk);
+  }
+  EXPECT_EQ(server->list_fences().size(), 4);
+  EXPECT_EQ(store->list_rows<KernelHostRow>().size(), 4);
+}
+
+TEST_F(KernelFenceTest, EndsOnlyAtTheUnmountOfTheMountThatHadTheLock) {
+  ASSERT_EQ(take_lock(), Status::kOk);
+  restart_server();
+  TestClient second_mount{*this, kOwner};
+  second_mount.establish_session();
+  unmount_server(second_mount);
+  ASSERT_EQ(server->list_fences().size(), 1);
+  recover_session();
+  restart_server();
+  recover_session();
+  unmount_server(*kernel_);
+  EXPECT_TRUE(server->list_fences().empty());
+}
+
+TEST_F(KernelFenceTest, FenceWithoutAStoredMountStaysUntilARecoveredMountEnds) {
+  ASSERT_EQ(take_lock(), Status::kOk);
+  for (const auto& [key, row] : store->list_rows<KernelMountRow>())
+    store->erase_row<KernelMountRow>(key);
+  add_client("other").open_file("durable");
+  restart_server();
+  TestClient second_mount{*this, kOwner};
+  second_mount.establish_session();
+  unmount_server(second_mount);
+  recover_session();
+  kernel_->complete_reclaims();
+  EXPECT_EQ(create_directory(*kernel_, "directory"), Status::kIo);
+  unmount_server(*kernel_);
+  EXPECT_TRUE(server->list_fences().empty());
+}
+
+TEST_F(KernelFenceTest, CoversTheOtherHostNamesOfOneBoot) {
+  lose_lock();
+  EXPECT_EQ(create_directory(add_client("Linux NFSv4.2 job-17"), "directory"), Status::kIo);
+  TestClient laptop{*this, "Linux NFSv4.2 laptop"};
+  ++laptop.verifier[0];
+  laptop.establish_session();
+  laptop.complete_reclaims();
+  EXPECT_EQ(create_directory(laptop, "directory"), Status::kOk);
+}
+
+/// The group has been restored without its lock users, and the others have named its hosts.
+class FormerHostTest : public KernelFenceTest {
+ protected:
+  FormerHostTest() {
+    for (const auto& [key, row] : store->list_rows<KernelClientRow>())
+      store->erase_row<KernelClientRow>(key);
+    TestClient& other = add_client("other");
+    for (const auto& [key, row] : store->list_rows<ClientRow>()) store->erase_row<ClientRow>(key);
+    record_unknown_clients(*store);
+    EXPECT_EQ(create_directory(other, "durable"), Status::kOk);
+    restart_server();
+    server->set_has_peer_groups(true);
+  }
+
+  bool has_grace_ended() {
+    advance_time(1s);
+    return !server->get_grace_report().is_active;
+  }
+
+  const std::vector<uint64_t> host_ids_ = server->list_hosts();
+};
+
+TEST_F(FormerHostTest, GracePeriodEndsOnlyAfterEveryGroupHasTheFence) {
+  advance_time(kLease);
+  EXPECT_FALSE(has_grace_ended());
+  server->set_former_hosts(host_ids_);
+  EXPECT_FALSE(has_grace_ended());
+  EXPECT_EQ(server->get_own_fences().fence_ids, host_ids_);
+  confirm_fences();
+  EXPECT_TRUE(has_grace_ended());
+
+  restart_server();
+  recover_session();
+  kernel_->complete_reclaims();
+  EXPECT_EQ(create_directory(*kernel_, "directory"), Status::kIo);
+  unmount_server(*kernel_);
+  EXPECT_TRUE(server->list_fences().empty());
+}
+
+TEST_F(FormerHostTest, HostThatReturnsWithoutOpenFilesIsNotFenced) {
+  recover_session();
+  kernel_->complete_reclaims();
+  server->set_former_hosts(host_ids_);
+  advance_time(kLease);
+  EXPECT_TRUE(has_grace_ended());
   EXPECT_TRUE(server->list_fences().empty());
 }
 
@@ -1042,13 +1264,18 @@ TEST_F(KernelFenceTest, RevokedClientRecoversOnlyAfterEveryGroupHasTheFence) {
 TEST_F(KernelFenceTest, ImportedFenceLastsUntilItsGroupWithdrawsIt) {
   lose_lock();
   const std::vector<uint64_t> fence_ids = server->get_own_fences().fence_ids;
-  ASSERT_TRUE(server->clear_fence(fence_ids.at(0)));
-  server->import_fences("east", fence_ids);
+  ASSERT_TRUE(server->clear_fence(server->list_fences().at(0).fence_id));
+  server->import_fences("east", fence_ids, 0);
   add_client("other").open_file("durable");
   restart_server();
-  server->import_fences("west", {});
+  const uint64_t previous_version = server->get_own_fences().version;
+  // As from a restored etcd.
+  for (const uint64_t version : {previous_version, previous_version, uint64_t{0}, UINT64_MAX}) {
+    server->import_fences("east", {}, version);
+  }
+  server->import_fences("west", {}, server->get_own_fences().version);
   EXPECT_EQ(reconnect_and_change(), Status::kIo);
-  server->import_fences("east", {});
+  server->import_fences("east", {}, server->get_own_fences().version);
   EXPECT_EQ(create_directory(*kernel_, "directory"), Status::kOk);
 }
 

@@ -13,6 +13,15 @@ constexpr uint64_t kMaxGapAge = 4096;
 constexpr size_t kMaxGapCount = 4096;
 /// Past this, the barriers are forgotten, and each next attempt sets a new one.
 constexpr size_t kMaxBarrierCount = 4096;
+/// The highest value of `nconnect`.
+constexpr size_t kMaxConnectionCount = 16;
+
+bool is_open(const std::weak_ptr<Connection>& pointer) {
+  const auto connection = pointer.lock();
+  if (!connection) return false;
+  const std::scoped_lock lock{connection->core_state.mutex};
+  return !connection->core_state.is_disconnected;
+}
 
 /// Linux sends its counter in the byte order of its host.
 uint32_t convert_xid(uint32_t value, bool is_reversed) {
@@ -64,8 +73,40 @@ void record_arrival(ArrivalOrder& order, uint32_t xid, const nfs::SequenceArgs& 
   if (sequence.highest_slot_id == 0) order.gaps.clear();
 }
 
+void record_unsequenced_arrival(ArrivalOrder& order, uint32_t xid,
+                                std::optional<uint64_t> change_key) {
+  if (change_key) {
+    if (order.refused_xids.size() >= kMaxGapCount) order.refused_xids.clear();
+    order.refused_xids.emplace(*change_key, xid);
+  } else if (order.gaps.erase(xid) == 0) {
+    for (const bool is_reversed : {false, true}) advance_counter(order, xid, is_reversed);
+  }
+}
+
+void record_change_attempt(ArrivalOrder& order, uint64_t change_key) {
+  if (const auto entry = order.refused_xids.extract(change_key)) order.gaps.erase(entry.mapped());
+}
+
+void record_connection(ArrivalOrder& order, const std::shared_ptr<Connection>& connection) {
+  auto& connections = order.connections;
+  const auto is_same = [&](const std::weak_ptr<Connection>& other) {
+    return !other.owner_before(connection) && !connection.owner_before(other);
+  };
+  if (order.alternates_connections || (!connections.empty() && is_same(connections.back()))) return;
+  order.alternates_connections =
+      std::ranges::any_of(connections, is_same) || connections.size() > kMaxConnectionCount;
+  std::erase_if(connections, std::not_fn(is_open));
+  connections.push_back(connection);
+}
+
+bool has_several_connections(const ArrivalOrder& order) {
+  return order.alternates_connections ||
+         (order.connections.size() > 1 && std::ranges::count_if(order.connections, is_open) > 1);
+}
+
 bool have_earlier_requests_arrived(const Compound& compound, uint64_t key) {
   ArrivalOrder& order = compound.get_client().kernel.arrival_order;
+  if (has_several_connections(order)) return false;
   const auto entry = order.barriers.extract(key);
   if (!entry && compound.is_slot_table_full) return false;
   const uint64_t barrier = entry ? entry.mapped() : order.request_count;

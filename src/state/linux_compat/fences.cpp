@@ -6,7 +6,7 @@ namespace rangefs {
 namespace {
 
 void update_has_fences(KernelClientRecords& records) {
-  records.has_fences = !records.fence_versions.empty() || !records.imported_fences.empty();
+  records.has_fences = !records.fences.empty() || !records.imported_fences.empty();
 }
 
 RowKey make_imported_key(uint64_t fence_id, std::string_view group) {
@@ -17,6 +17,13 @@ RowKey make_imported_key(uint64_t fence_id, std::string_view group) {
 
 uint64_t make_fence_id(std::string_view owner, const nfs::Verifier& verifier) {
   return hash_bytes(owner, hash_bytes(view_bytes(verifier), 0));
+}
+
+uint64_t make_boot_id(std::string_view owner, const nfs::Verifier& verifier) {
+  // "Linux NFSv4.2 HOST" or "Linux NFSv4.2 UNIQUIFIER/HOST".
+  constexpr std::string_view kPrefix = "Linux NFSv";
+  if (!owner.starts_with(kPrefix)) return make_fence_id(owner, verifier);
+  return make_fence_id(owner.substr(0, owner.find(' ', kPrefix.size())), verifier);
 }
 
 void load_fences(ServerState& server) {
@@ -31,30 +38,32 @@ void load_fences(ServerState& server) {
 }
 
 void add_fence(KernelClientRecords& records, uint64_t fence_id) {
-  records.fence_versions[fence_id] = ++records.fence_version;
+  KernelClientRecords::Fence& fence = records.fences[fence_id];
+  if (fence.reference_count++ == 0) fence.version = ++records.fence_version;
   update_has_fences(records);
 }
 
 void erase_fence(KernelClientRecords& records, uint64_t fence_id) {
-  records.fence_versions.erase(fence_id);
+  if (--records.fences.at(fence_id).reference_count > 0) return;
+  records.fences.erase(fence_id);
   ++records.fence_version;
   update_has_fences(records);
 }
 
 bool has_fence(const KernelClientRecords& records, uint64_t fence_id) {
   const auto imported = records.imported_fences.lower_bound({fence_id, ""});
-  return records.fence_versions.contains(fence_id) ||
+  return records.fences.contains(fence_id) ||
          (imported != records.imported_fences.end() && imported->first == fence_id);
 }
 
 bool is_fence_confirmed(const KernelClientRecords& records, uint64_t fence_id) {
   return !records.has_peer_groups ||
-         records.fence_versions.at(fence_id) <= records.confirmed_fence_version;
+         records.fences.at(fence_id).version <= records.confirmed_fence_version;
 }
 
 FenceList get_own_fences(const KernelClientRecords& records) {
   FenceList fences{.version = records.fence_version};
-  for (const auto& [fence_id, version] : records.fence_versions) {
+  for (const auto& [fence_id, fence] : records.fences) {
     fences.fence_ids.push_back(fence_id);
     fences.is_confirmed &= is_fence_confirmed(records, fence_id);
   }
@@ -72,17 +81,31 @@ void confirm_fences(KernelClientRecords& records, std::span<const uint64_t> appl
 }
 
 void import_fences(ServerState& server, const std::string& group,
-                   std::span<const uint64_t> fence_ids) {
+                   std::span<const uint64_t> fence_ids, uint64_t applied_version) {
   KernelClientRecords& records = server.kernel_clients;
-  std::erase_if(records.imported_fences, [&](const auto& fence) {
-    if (fence.second != group || std::ranges::binary_search(fence_ids, fence.first)) return false;
-    server.store.erase_row<ImportedFenceRow>(make_imported_key(fence.first, group));
-    return true;
-  });
   for (const uint64_t fence_id : fence_ids) {
     if (records.imported_fences.emplace(fence_id, group).second) {
       server.store.put_row(make_imported_key(fence_id, group), ImportedFenceRow{group, fence_id});
+      records.withdrawal_versions.erase(group);
     }
+  }
+  const auto is_withdrawn = [&](const auto& fence) {
+    return fence.second == group && !std::ranges::binary_search(fence_ids, fence.first);
+  };
+  // A restored etcd returns an old list. One that names a version from after this group has missed
+  // the fence is newer than every list that this group has imported.
+  if (std::ranges::none_of(records.imported_fences, is_withdrawn)) {
+    records.withdrawal_versions.erase(group);
+  } else if (!records.withdrawal_versions.contains(group)) {
+    records.withdrawal_versions[group] = ++records.fence_version;
+  } else if (applied_version >= records.withdrawal_versions.at(group) &&
+             applied_version <= records.fence_version) {
+    records.withdrawal_versions.erase(group);
+    std::erase_if(records.imported_fences, [&](const auto& fence) {
+      if (!is_withdrawn(fence)) return false;
+      server.store.erase_row<ImportedFenceRow>(make_imported_key(fence.first, group));
+      return true;
+    });
   }
   update_has_fences(records);
 }

@@ -18,9 +18,13 @@ constexpr Duration kOpenRetryDelay = std::chrono::milliseconds{100};
 /// For each client. Past this, the delayed OPENs are forgotten.
 constexpr size_t kMaxDelayedCreateCount = 4096;
 
+/// For each owner and principal. Another verifier can be another network namespace, which still
+/// runs. Past this, the row of the oldest boot is erased.
+constexpr size_t kMaxBootCount = 4;
+
 void poll_host(EventContext& context, uint64_t fence_id);
 
-// The next five functions require the records' mutex.
+// The next six functions require the records' mutex.
 
 Host* find_host(KernelClientRecords& records, uint64_t fence_id) {
   const auto entry = records.hosts.find(fence_id);
@@ -37,7 +41,17 @@ void erase_host_row(ServerState& server, uint64_t fence_id) {
   const auto node = server.kernel_clients.hosts.extract(fence_id);
   if (!node) return;
   if (node.mapped().row.is_overdue) --server.kernel_clients.overdue_host_count;
+  if (server.kernel_clients.host_boots.erase({node.mapped().boot_id, fence_id}) != 0) {
+    server.store.erase_row<KernelBootRow>({fence_id});
+  }
   server.raise_barrier(server.store.erase_row<KernelHostRow>({fence_id}));
+}
+
+void set_boot_id(ServerState& server, Host& host, const Client& client) {
+  if (host.boot_id != 0) return;
+  host.boot_id = get_boot_id(client);
+  server.kernel_clients.host_boots.emplace(host.boot_id, get_fence_id(client));
+  server.raise_barrier(server.store.put_row({get_fence_id(client)}, KernelBootRow{host.boot_id}));
 }
 
 Host& add_host(ServerState& server, const Client& client) {
@@ -46,10 +60,12 @@ Host& add_host(ServerState& server, const Client& client) {
   if (Host* host = find_host(server.kernel_clients, fence_id)) return *host;
   const uint64_t owner_hash = hash_bytes(
       client.name.owner, hash_bytes(client.principal.peer_identity, client.principal.uid));
-  const auto previous_boot = std::ranges::find(
-      hosts, owner_hash, [](const auto& entry) { return entry.second.row.owner_hash; });
-  if (previous_boot != hosts.end()) {
-    erase_host_row(server, previous_boot->first);
+  std::map<LogPosition, uint64_t> boot_fence_ids;
+  for (const auto& [other_id, other] : hosts) {
+    if (other.row.owner_hash == owner_hash) boot_fence_ids[other.row.creation_position] = other_id;
+  }
+  if (boot_fence_ids.size() >= kMaxBootCount) {
+    erase_host_row(server, boot_fence_ids.begin()->second);
   } else if (hosts.size() > 2 * server.options.limits.max_clients) {
     // A host that never returns leaves its row.
     erase_host_row(server, std::ranges::min_element(hosts, {}, [](const auto& entry) {
@@ -157,50 +173,7 @@ bool is_silent(const ServerState& server, const Client* client, Duration timeout
   return client->executing_count == 0 && now >= start_time + timeout;
 }
 
-}  // namespace
-
-void load_hosts(ServerState& server) {
-  KernelClientRecords& records = server.kernel_clients;
-  const std::scoped_lock lock{records.mutex};
-  for (const auto& [key, row] : server.store.list_rows<KernelHostRow>()) {
-    records.hosts[key.id].row = row;
-    if (row.is_overdue) ++records.overdue_host_count;
-  }
-}
-
-void record_host_session(ServerState& server, const std::shared_ptr<Client>& client) {
-  if (!client->is_linux || client->verifier == kPurgeVerifier) return;
-  client->kernel.drain.reset();
-  const std::scoped_lock lock{server.kernel_clients.mutex};
-  Host& host = add_host(server, *client);
-  host.client = client;
-  // A client with state to reclaim was registered before, and must not wait for the root group.
-  host.is_registered |= !server.kernel_clients.registers_hosts || client->recovery != nullptr;
-  if (!host.is_registered) {
-    server.kernel_clients.has_unregistered_hosts = true;
-    server.kernel_clients.on_peer_work();
-  }
-  host.poll_count = 0;
-  schedule_poll(server, get_fence_id(*client), host);
-}
-
-void erase_host(ServerState& server, const Client& client) {
-  if (!client.is_linux || !client.is_confirmed) return;
-  const std::scoped_lock lock{server.kernel_clients.mutex};
-  erase_host_row(server, get_fence_id(client));
-}
-
-uint64_t request_drain(ServerState& server, uint64_t fence_id) {
-  KernelClientRecords& records = server.kernel_clients;
-  const std::scoped_lock lock{records.mutex};
-  Host* host = find_host(records, fence_id);
-  if (host == nullptr) return 0;
-  host->requested_serial = ++records.drain_serial;
-  schedule_poll(server, fence_id, *host);
-  return host->requested_serial;
-}
-
-bool settle_drain(ServerState& server, uint64_t fence_id, uint64_t serial, Duration timeout) {
+bool settle_host_drain(ServerState& server, uint64_t fence_id, uint64_t serial, Duration timeout) {
   KernelClientRecords& records = server.kernel_clients;
   const auto client = find_host_client(records, fence_id);
   std::unique_lock<std::mutex> client_lock;
@@ -221,6 +194,77 @@ bool settle_drain(ServerState& server, uint64_t fence_id, uint64_t serial, Durat
   }
   return host->drained_serial >= serial &&
          server.store.get_durable_position() >= host->drained_position;
+}
+
+}  // namespace
+
+void load_hosts(ServerState& server) {
+  KernelClientRecords& records = server.kernel_clients;
+  const std::scoped_lock lock{records.mutex};
+  for (const auto& [key, row] : server.store.list_rows<KernelHostRow>()) {
+    records.hosts[key.id].row = row;
+    if (row.is_overdue) ++records.overdue_host_count;
+    if (const auto boot = server.store.find_row<KernelBootRow>(key)) {
+      records.hosts[key.id].boot_id = boot->boot_id;
+      records.host_boots.emplace(boot->boot_id, key.id);
+    }
+  }
+}
+
+void record_host_session(ServerState& server, const std::shared_ptr<Client>& client) {
+  if (!client->is_linux || client->verifier == kPurgeVerifier) return;
+  client->kernel.drain.reset();
+  const std::scoped_lock lock{server.kernel_clients.mutex};
+  Host& host = add_host(server, *client);
+  set_boot_id(server, host, *client);
+  host.client = client;
+  // A client with state to reclaim was registered before, and must not wait for the root group.
+  host.is_registered |= !server.kernel_clients.registers_hosts || client->recovery != nullptr;
+  if (!host.is_registered) {
+    server.kernel_clients.has_unregistered_hosts = true;
+    server.kernel_clients.on_peer_work();
+  }
+  host.poll_count = 0;
+  schedule_poll(server, get_fence_id(*client), host);
+}
+
+void erase_host(ServerState& server, const Client& client) {
+  if (!client.is_linux || !client.is_confirmed) return;
+  const std::scoped_lock lock{server.kernel_clients.mutex};
+  erase_host_row(server, get_fence_id(client));
+}
+
+std::vector<uint64_t> list_host_ids(const KernelClientRecords& records, uint64_t id) {
+  if (records.hosts.contains(id)) return {id};
+  std::vector<uint64_t> fence_ids;
+  for (auto entry = records.host_boots.lower_bound({id, 0});
+       entry != records.host_boots.end() && entry->first == id; ++entry) {
+    fence_ids.push_back(entry->second);
+  }
+  return fence_ids;
+}
+
+uint64_t request_drain(ServerState& server, uint64_t fence_id) {
+  KernelClientRecords& records = server.kernel_clients;
+  const std::scoped_lock lock{records.mutex};
+  const uint64_t serial = ++records.drain_serial;
+  for (const uint64_t host_id : list_host_ids(records, fence_id)) {
+    Host& host = records.hosts.at(host_id);
+    host.requested_serial = serial;
+    schedule_poll(server, host_id, host);
+  }
+  return serial;
+}
+
+bool settle_drain(ServerState& server, uint64_t fence_id, uint64_t serial, Duration timeout) {
+  std::unique_lock lock{server.kernel_clients.mutex};
+  const std::vector<uint64_t> host_ids = list_host_ids(server.kernel_clients, fence_id);
+  lock.unlock();
+  bool is_settled = true;
+  for (const uint64_t host_id : host_ids) {
+    is_settled &= settle_host_drain(server, host_id, serial, timeout);
+  }
+  return is_settled;
 }
 
 bool is_drain_overdue(ServerState& server, const Client& client) {

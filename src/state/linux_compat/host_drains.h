@@ -2,8 +2,9 @@
 
 // A lock of a Linux client can pass on without a LOCKU, at a restart, or in another replica group.
 // It then waits for a drain (queue_drain.h) of its *host*: one boot of a Linux client, which its
-// fence ID names. A host has a row from its first session here until its unmount or reboot, so a
-// restarted server knows which hosts may still have requests for it.
+// fence ID names. A host has a row from its first session here until its unmount, so a restarted
+// server knows which hosts may still have requests for it. A drain by boot ID covers each host that
+// has it.
 //
 // A host that stays silent, or only renews its lease, becomes *overdue*. That is as good as a
 // drain, because all its changes then fail until a later drain has ended.
@@ -24,7 +25,11 @@ void record_host_session(ServerState& server, const std::shared_ptr<Client>& cli
 /// For DESTROY_CLIENTID. Requires the registry mutex.
 void erase_host(ServerState& server, const Client& client);
 
-/// Starts a drain of the changes that the host has begun by now, and returns its serial.
+/// The keys of the hosts with `id` as their fence ID or boot ID. Requires the records' mutex.
+std::vector<uint64_t> list_host_ids(const KernelClientRecords& records, uint64_t id);
+
+/// Starts a drain of the changes that the host has begun by now, and returns its serial. The
+/// client's mutex may be held.
 uint64_t request_drain(ServerState& server, uint64_t fence_id);
 
 /// Returns whether the drain with `serial` has ended durably. Makes the host overdue instead if it

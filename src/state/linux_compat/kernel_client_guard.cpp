@@ -26,7 +26,7 @@ bool is_drained_in_peer_groups(ServerState& server, Client& client, uint64_t key
   auto& request_ids = client.kernel.unlock_drain_ids;
   if (!request_ids.contains(key)) {
     if (request_ids.size() >= kMaxUnlockDrainCount) request_ids.erase(request_ids.begin());
-    request_ids[key] = request_peer_drain(records, get_fence_id(client));
+    request_ids[key] = request_peer_drain(records, client);
   }
   return is_peer_drain_confirmed(records, get_fence_id(client), request_ids.at(key));
 }
@@ -50,11 +50,20 @@ void KernelClientGuard::record_request(const nfs::SequenceArgs& sequence) {
   if (!is_kernel_client()) return;
   const uint32_t last_slot_id = compound_.session->fore_channel.max_requests - 1;
   compound_.is_slot_table_full = last_slot_id > 0 && sequence.highest_slot_id >= last_slot_id;
+  record_connection(compound_.get_client().kernel.arrival_order, compound_.connection);
   record_arrival(compound_.get_client().kernel.arrival_order, compound_.xid, sequence,
                  compound_.is_slot_table_full ? last_slot_id + 1 : 0);
   acknowledge_refusals(compound_.get_server(), compound_.get_client(), sequence);
   record_drain_request(compound_, sequence);
   advance_resend_window(compound_.get_server(), compound_.get_client(), sequence);
+}
+
+void KernelClientGuard::record_unsequenced_request() {
+  const std::shared_ptr<Session>& session = compound_.connection->core_state.last_session;
+  if (!session || !session->client->is_linux) return;
+  const auto change_key = compound_.is_replay ? std::nullopt : find_change_key(compound_);
+  const std::scoped_lock lock{session->client->mutex};
+  record_unsequenced_arrival(session->client->kernel.arrival_order, compound_.xid, change_key);
 }
 
 void KernelClientGuard::record_unknown_session() { record_lost_request(compound_); }
@@ -69,7 +78,9 @@ Status KernelClientGuard::check_operation(const nfs::WriteArgs& args) {
 
 Status KernelClientGuard::check_operation(const nfs::RenameArgs& args) {
   if (!is_kernel_client()) return Status::kOk;
-  return begin_change(make_request_key(compound_.current.file_id, args), true);
+  RANGEFS_RETURN_IF_ERROR(begin_change(make_request_key(compound_.current.file_id, args), true));
+  if (auto& attempt = compound_.progress.pending_change) attempt->has_growing_pauses = true;
+  return Status::kOk;
 }
 
 Status KernelClientGuard::check_operation(const nfs::OpenArgs& args) {
@@ -104,6 +115,7 @@ Status KernelClientGuard::begin_change(uint64_t key, bool survives_its_program,
   Client& client = compound_.get_client();
   const std::scoped_lock lock{client.mutex};
   record_change_slot(compound_);
+  record_change_attempt(client.kernel.arrival_order, key);
   RANGEFS_ASSIGN_OR_RETURN(entry_key, begin_attempt(compound_.get_server(), client, key,
                                                     compound_.call.slot_id, written_bytes));
   compound_.progress.pending_change = {entry_key, survives_its_program};
@@ -118,6 +130,7 @@ PendingChange KernelClientGuard::get_current_change() const {
 }
 
 Status KernelClientGuard::finish_operation(Status status) {
+  if (!compound_.session && compound_.operation_index == 0) record_unsequenced_request();
   if (!is_kernel_client()) return status;
   // After NFS4ERR_EXPIRED, Linux opens the file again without a reclaim, and resends its writes. A
   // retry fails at SEQUENCE instead.
@@ -129,8 +142,7 @@ Status KernelClientGuard::finish_operation(Status status) {
         compound_.get_client().kernel.pending_changes.at(change->key).is_superseded) {
       record_refusal(compound_.get_client(), change->key, compound_.call.slot_id);
     }
-    end_attempt(compound_.get_server(), compound_.session->client, change->key,
-                causes_retry && change->survives_its_program);
+    end_attempt(compound_.get_server(), compound_.session->client, *change, causes_retry);
   }
   return status;
 }
@@ -191,20 +203,43 @@ Status KernelClientGuard::check_unlock(const nfs::Stateid& stateid, LockRange ra
 Status KernelClientGuard::wait_for_earlier_changes(uint64_t key) {
   ServerState& server = compound_.get_server();
   Client& client = compound_.get_client();
-  {
-    const std::scoped_lock lock{client.mutex};
-    // An unlock has either entry from the attempt that found no request missing.
-    if (!client.kernel.unlock_start_times.contains(key) &&
-        !client.kernel.unlock_drain_ids.contains(key) && !compound_.progress.was_parked &&
-        !have_earlier_requests_arrived(compound_, key)) {
-      return Status::kDelay;
-    }
-    if (is_drained_in_peer_groups(server, client, key) && admit_unlock(server, client, key)) {
-      client.kernel.unlock_drain_ids.erase(key);
-      return Status::kOk;
-    }
+  KernelClientState& state = client.kernel;
+  std::unique_lock lock{client.mutex};
+  if (has_several_connections(state.arrival_order) || state.unlock_drain_serials.contains(key)) {
+    // The peer groups drain it meanwhile.
+    const bool is_drained_in_peers = is_drained_in_peer_groups(server, client, key);
+    lock.unlock();
+    if (!is_drained_in_this_group(key) || !is_drained_in_peers) return park_until_next_tick();
+    lock.lock();
+    state.unlock_drain_serials.erase(key);
+    state.unlock_drain_ids.erase(key);
+    return Status::kOk;
   }
+  // An unlock has either entry from the attempt that found no request missing.
+  if (!state.unlock_start_times.contains(key) && !state.unlock_drain_ids.contains(key) &&
+      !compound_.progress.was_parked && !have_earlier_requests_arrived(compound_, key)) {
+    return Status::kDelay;
+  }
+  if (is_drained_in_peer_groups(server, client, key) && admit_unlock(server, client, key)) {
+    state.unlock_drain_ids.erase(key);
+    return Status::kOk;
+  }
+  lock.unlock();
   return park_until_next_tick();
+}
+
+bool KernelClientGuard::is_drained_in_this_group(uint64_t key) {
+  ServerState& server = compound_.get_server();
+  Client& client = compound_.get_client();
+  std::unique_lock lock{client.mutex};
+  auto& serials = client.kernel.unlock_drain_serials;
+  if (!serials.contains(key)) {
+    if (serials.size() >= kMaxUnlockDrainCount) serials.erase(serials.begin());
+    serials[key] = request_drain(server, get_fence_id(client));
+  }
+  const uint64_t serial = serials.at(key);
+  lock.unlock();
+  return settle_drain(server, get_fence_id(client), serial, server.options.lease);
 }
 
 Status KernelClientGuard::wait_for_registration() {
@@ -258,6 +293,7 @@ bool KernelClientGuard::complete_reclaim() {
   ServerState& server = compound_.get_server();
   const std::shared_ptr<Client>& client = compound_.session->client;
   client->kernel.resend_window.start_time = server.get_lease_time();
+  record_mount_return(server, *client);
   start_lock_user_expiry(server, client);
   if (!client->recovery) return false;
   const bool has_resend_grace = may_rely_on_locks(server, *client);
@@ -268,7 +304,7 @@ bool KernelClientGuard::complete_reclaim() {
 
 ResendDrains request_resend_drains(ServerState& server, const Client& client) {
   return {.serial = request_drain(server, get_fence_id(client)),
-          .peer_request_id = request_peer_drain(server.kernel_clients, get_fence_id(client))};
+          .peer_request_id = request_peer_drain(server.kernel_clients, client)};
 }
 
 bool are_resends_settled(ServerState& server, const Client& client, ResendDrains drains,

@@ -13,11 +13,13 @@ namespace rangefs {
 /// |-------------------------------|------------------------------------------|-------------------|
 /// | LOCKU, or a downgrade         | It waits for the earlier changes.        | pending_changes.h |
 /// | The same, for a queued change | It waits until that has arrived.         | arrival_order.h   |
+/// | The same, with `nconnect`     | It waits for a drain of the host.        | host_drains.h     |
 /// | The same, for another group   | It waits for a drain of the host there.  | peer_drains.h     |
 /// | A restart, and no reclaim     | New locks wait for a drain of the host.  | host_drains.h     |
 /// | The same, for a resent change | It is pending from its failed attempt.   | lost_requests.h   |
 /// | The same, for a delayed retry | The pending changes are stored.          | stored_changes.h  |
 /// | The same, before that drain   | A write fails after another client's.    | resend_window.h   |
+/// | A restore, and no return      | The host is fenced by its IDs.           | former_hosts.h    |
 /// | Revocation, a refused reclaim | All changes fail, in all replica groups. | fences.h          |
 ///
 /// A view of one compound, so constructing it costs nothing. Only `record_write` has an effect for
@@ -76,8 +78,12 @@ class KernelClientGuard {
   /// Makes the current operation a pending change, unless it is one already.
   Status begin_change(uint64_t key, bool survives_its_program,
                       std::optional<WrittenBytes> written_bytes = {});
+  /// For a first operation that has begun no use of a slot.
+  void record_unsequenced_request();
   /// For the release of a lock with `key`.
   Status wait_for_earlier_changes(uint64_t key);
+  /// Whether the changes that the client had begun by the first call for `key` have ended here.
+  bool is_drained_in_this_group(uint64_t key);
   Status wait_for_registration();
   /// Returns kSuspended, or kDelay if the compound may not wait.
   Status park_until_next_tick();

@@ -1,6 +1,8 @@
 #include "state/linux_compat/lock_users.h"
 
 #include "state/linux_compat/fences.h"
+#include "state/linux_compat/former_hosts.h"
+#include "state/linux_compat/host_drains.h"
 #include "state/linux_compat/overdue_retries.h"
 #include "state/session/client_record.h"
 
@@ -11,6 +13,9 @@ using Identity = KernelClientRecords::Identity;
 using LockUser = KernelClientRecords::LockUser;
 using LockUserIterator = std::map<Identity, LockUser>::iterator;
 
+/// For each owner and principal. Past this, the row of the oldest boot is erased.
+constexpr size_t kMaxEarlierBootCount = 4;
+
 // The functions in this namespace require the records' mutex, unless they are timers.
 
 Identity get_identity(const Client& client) { return {client.name.owner, client.verifier}; }
@@ -18,6 +23,24 @@ Identity get_identity(const Client& client) { return {client.name.owner, client.
 /// Precondition: the row has a verifier, as each fenced one does.
 uint64_t get_fence_id(const KernelClientRow& row) {
   return make_fence_id(row.owner, row.verifier.value_or(nfs::Verifier{}));
+}
+
+/// Both IDs of its fence. Has the same precondition.
+std::array<uint64_t, 2> list_fence_ids(const KernelClientRow& row) {
+  return {get_fence_id(row), make_boot_id(row.owner, row.verifier.value_or(nfs::Verifier{}))};
+}
+
+void add_fences(KernelClientRecords& records, const KernelClientRow& row) {
+  for (const uint64_t fence_id : list_fence_ids(row)) add_fence(records, fence_id);
+}
+
+void erase_fences(KernelClientRecords& records, const KernelClientRow& row) {
+  for (const uint64_t fence_id : list_fence_ids(row)) erase_fence(records, fence_id);
+}
+
+bool are_fences_confirmed(const KernelClientRecords& records, const KernelClientRow& row) {
+  return std::ranges::all_of(list_fence_ids(row),
+                             [&](uint64_t id) { return is_fence_confirmed(records, id); });
 }
 
 bool has_principal(const KernelClientRow& row, const Principal& principal) {
@@ -29,10 +52,16 @@ void store_row(ServerState& server, LockUser& user) {
   user.position = server.store.put_row({user.record_id}, user.row);
 }
 
+void set_mount(ServerState& server, LockUser& user, const Client& client) {
+  if (std::exchange(user.client_id, client.name.client_id) == client.name.client_id) return;
+  user.position = server.store.put_row({user.record_id}, KernelMountRow{user.client_id});
+}
+
 LogPosition erase_lock_user(ServerState& server, LockUserIterator entry) {
   const auto node = server.kernel_clients.lock_users.extract(entry);
   const LockUser& user = node.mapped();
-  if (user.row.is_fenced) erase_fence(server.kernel_clients, get_fence_id(user.row));
+  if (user.row.is_fenced) erase_fences(server.kernel_clients, user.row);
+  if (user.client_id != 0) server.store.erase_row<KernelMountRow>({user.record_id});
   return server.store.erase_row<KernelClientRow>({user.record_id});
 }
 
@@ -57,6 +86,7 @@ LockUser& add_lock_user(ServerState& server, const Client& client) {
               .host = client.name.host,
               .address = client.name.address};
   store_row(server, user);
+  set_mount(server, user, client);
   return user;
 }
 
@@ -65,9 +95,9 @@ bool set_fence(ServerState& server, LockUser& user) {
   if (!std::exchange(user.row.is_fenced, true)) {
     store_row(server, user);
     server.raise_barrier(user.position);
-    add_fence(server.kernel_clients, get_fence_id(user.row));
+    add_fences(server.kernel_clients, user.row);
   }
-  return is_fence_confirmed(server.kernel_clients, get_fence_id(user.row));
+  return are_fences_confirmed(server.kernel_clients, user.row);
 }
 
 /// The rows of each boot of `owner`.
@@ -78,6 +108,29 @@ std::vector<LockUserIterator> list_boots(KernelClientRecords& records, const std
     boots.push_back(entry);
   }
   return boots;
+}
+
+/// Those with another verifier than `client`, oldest first.
+std::vector<LockUserIterator> list_other_boots(KernelClientRecords& records, const Client& client) {
+  std::vector<LockUserIterator> boots = list_boots(records, client.name.owner);
+  std::erase_if(boots, [&](LockUserIterator entry) {
+    const KernelClientRow& row = entry->second.row;
+    // Another principal may only be claiming the owner.
+    return !row.verifier || row.verifier == client.verifier ||
+           !has_principal(row, client.principal);
+  });
+  std::ranges::sort(boots, {}, [](LockUserIterator entry) { return entry->second.record_id; });
+  return boots;
+}
+
+/// The row of the client's boot, if it stands for that client's mount or for an unknown one.
+LockUserIterator find_mount(KernelClientRecords& records, const Client& client) {
+  const auto entry = records.lock_users.find(get_identity(client));
+  if (entry == records.lock_users.end()) return entry;
+  const LockUser& user = entry->second;
+  const bool is_own =
+      user.client_id == client.name.client_id || (user.client_id == 0 && !user.row.is_fenced);
+  return is_own ? entry : records.lock_users.end();
 }
 
 void expire_lock_user(EventContext& context, const std::shared_ptr<Client>& client) {
@@ -94,13 +147,24 @@ void expire_lock_user(EventContext& context, const std::shared_ptr<Client>& clie
     add_lock_user(server, *client);
     return;
   }
-  const auto entry = users.find(get_identity(*client));
+  const auto entry = find_mount(server.kernel_clients, *client);
   if (entry == users.end() || entry->second.row.is_fenced) return;
   if (has_locks || client->kernel.has_resend_grace) {
     entry->second.lock_time = server.get_lease_time();
   } else if (server.get_lease_time() > entry->second.lock_time + server.options.lease) {
     erase_lock_user(server, entry);
   }
+}
+
+/// The names of a client here that has `fence_id` as one of its IDs, without the client ID.
+ClientName find_host_name(const KernelClientRecords& records, uint64_t fence_id) {
+  for (const uint64_t host_id : list_host_ids(records, fence_id)) {
+    if (const auto client = records.hosts.at(host_id).client.lock()) {
+      return {
+          .owner = client->name.owner, .host = client->name.host, .address = client->name.address};
+    }
+  }
+  return {};
 }
 
 /// The row with an empty owner, which no client can have, stands for all unknown lock users.
@@ -118,12 +182,18 @@ void load_lock_users(ServerState& server, bool is_restored) {
   KernelClientRecords& records = server.kernel_clients;
   const std::scoped_lock lock{records.mutex};
   load_fences(server);
+  load_former_hosts(server, is_restored);
   for (const auto& [key, row] : load_record_rows<KernelClientRow>(server)) {
+    const LockUser user{
+        .row = row,
+        .record_id = key.id,
+        .client_id =
+            server.store.find_row<KernelMountRow>(key).value_or(KernelMountRow{}).client_id};
     // Release 0.4.0 stored one row for each principal of an owner.
-    if (!records.lock_users.try_emplace({row.owner, row.verifier}, LockUser{row, key.id}).second) {
+    if (!records.lock_users.try_emplace({row.owner, row.verifier}, user).second) {
       server.store.erase_row<KernelClientRow>(key);
     }
-    if (row.is_fenced) add_fence(records, get_fence_id(row));
+    if (row.is_fenced) add_fences(records, row);
   }
   const bool is_recorded = server.store.find_row<LockUsersRecordedRow>({}).has_value();
   // Every instance stores its lease period before its first reply.
@@ -143,6 +213,7 @@ void record_lock_user(Compound& compound) {
   ServerState& server = compound.get_server();
   const std::scoped_lock lock{server.kernel_clients.mutex};
   LockUser& user = add_lock_user(server, compound.get_client());
+  if (!user.row.is_fenced) set_mount(server, user, compound.get_client());
   user.lock_time = server.get_lease_time();
   compound.require_durable(user.position);
 }
@@ -167,40 +238,72 @@ void start_lock_user_expiry(ServerState& server, const std::shared_ptr<Client>& 
   server.timers.add_timer(server.get_lease_time() + server.options.lease, client, expire_lock_user);
 }
 
+bool prepare_client_boot(ServerState& server, const Client& client) {
+  if (!client.is_linux || client.verifier == kPurgeVerifier) return true;
+  const std::scoped_lock lock{server.kernel_clients.mutex};
+  bool is_confirmed = true;
+  for (const LockUserIterator entry : list_other_boots(server.kernel_clients, client)) {
+    is_confirmed &= set_fence(server, entry->second);
+  }
+  return is_confirmed;
+}
+
 void record_client_boot(ServerState& server, const Client& client) {
   if (!client.is_linux || client.verifier == kPurgeVerifier) return;
   const std::scoped_lock lock{server.kernel_clients.mutex};
-  bool has_row_without_verifier = false;
-  for (const LockUserIterator entry : list_boots(server.kernel_clients, client.name.owner)) {
-    const KernelClientRow& row = entry->second.row;
-    has_row_without_verifier |= !row.verifier;
-    // Another principal may only be claiming the owner.
-    if (row.verifier && *row.verifier != client.verifier && has_principal(row, client.principal)) {
-      erase_lock_user(server, entry);
-    }
+  const auto boots = list_other_boots(server.kernel_clients, client);
+  for (size_t index = 0; index + kMaxEarlierBootCount < boots.size(); ++index) {
+    erase_lock_user(server, boots[index]);
   }
-  if (!has_row_without_verifier) return;
+  auto& users = server.kernel_clients.lock_users;
+  if (!users.contains({client.name.owner, std::nullopt})) return;
   // In this order, so that a crash leaves one of the two rows.
   add_lock_user(server, client);
-  auto& users = server.kernel_clients.lock_users;
   if (const auto entry = users.find({client.name.owner, std::nullopt}); entry != users.end()) {
     erase_lock_user(server, entry);
   }
 }
 
-void record_unmount(Compound& compound, const Client& client) {
-  if (!client.is_linux || !client.is_confirmed) return;
+void record_mount_session(Compound& compound, Client& client) {
+  const uint64_t stale_client_id = compound.connection->core_state.stale_client_id;
+  if (!client.is_linux || stale_client_id == 0) return;
+  client.kernel.previous_client_id = stale_client_id;
   ServerState& server = compound.get_server();
   auto& users = server.kernel_clients.lock_users;
   const std::scoped_lock lock{server.kernel_clients.mutex};
-  if (const auto entry = users.find(get_identity(client)); entry != users.end()) {
-    compound.require_durable(erase_lock_user(server, entry));
+  const auto entry = users.find(get_identity(client));
+  if (entry == users.end()) return;
+  // Release 0.5.0 stored no client ID.
+  if (LockUser& user = entry->second; user.client_id == stale_client_id || user.client_id == 0) {
+    set_mount(server, user, client);
+    compound.require_durable(user.position);
+  }
+}
+
+void record_mount_return(ServerState& server, const Client& client) {
+  if (client.kernel.previous_client_id == 0) return;
+  const std::scoped_lock lock{server.kernel_clients.mutex};
+  if (is_fenced_former_host(server.kernel_clients, client)) {
+    set_fence(server, add_lock_user(server, client));
+  }
+  record_host_return(server, client);
+}
+
+void record_unmount(Compound& compound, const Client& client) {
+  if (!client.is_linux || !client.is_confirmed) return;
+  KernelClientRecords& records = compound.get_server().kernel_clients;
+  const std::scoped_lock lock{records.mutex};
+  if (const auto entry = find_mount(records, client); entry != records.lock_users.end()) {
+    compound.require_durable(erase_lock_user(compound.get_server(), entry));
   }
 }
 
 bool fence_lock_user(ServerState& server, const Client& client) {
   const std::scoped_lock lock{server.kernel_clients.mutex};
-  return set_fence(server, add_lock_user(server, client));
+  LockUser& user = add_lock_user(server, client);
+  // Unless it has shown that it is another mount.
+  if (!user.row.is_fenced || client.kernel.previous_client_id == 0) set_mount(server, user, client);
+  return set_fence(server, user);
 }
 
 bool prepare_revocation(ServerState& server, const Client& client) {
@@ -208,12 +311,15 @@ bool prepare_revocation(ServerState& server, const Client& client) {
   const bool loses_lock =
       client.may_hold_locks() || (client.recovery && !client.is_reclaim_complete &&
                                   is_lock_user(server, client.name.owner, client.verifier));
-  return !(loses_lock || has_overdue_retry(client)) || fence_lock_user(server, client);
+  if (!loses_lock && !has_overdue_retry(client)) return true;
+  const std::scoped_lock lock{server.kernel_clients.mutex};
+  return set_fence(server, add_lock_user(server, client));
 }
 
 bool prepare_absent_revocation(ServerState& server, const std::string& owner,
                                const Principal& principal) {
   const std::scoped_lock lock{server.kernel_clients.mutex};
+  if (owner.empty()) return fence_former_hosts(server);
   bool is_confirmed = true;
   for (const LockUserIterator entry : list_boots(server.kernel_clients, owner)) {
     LockUser& user = entry->second;
@@ -228,8 +334,9 @@ bool prepare_absent_revocation(ServerState& server, const std::string& owner,
 bool is_fenced_for_changes(ServerState& server, const Client& client) {
   if (!server.kernel_clients.has_fences) return false;
   const uint64_t fence_id = get_fence_id(client);
+  const uint64_t boot_id = get_boot_id(client);
   const std::scoped_lock lock{server.kernel_clients.mutex};
-  return has_fence(server.kernel_clients, fence_id);
+  return has_fence(server.kernel_clients, fence_id) || has_fence(server.kernel_clients, boot_id);
 }
 
 std::vector<FenceReport> list_fences(ServerState& server) {
@@ -244,13 +351,19 @@ std::vector<FenceReport> list_fences(ServerState& server) {
     FenceReport& report = reports.emplace_back(
         FenceReport{.fence_id = get_fence_id(row),
                     .client = {.owner = row.owner, .host = row.host, .address = row.address},
-                    .is_confirmed = is_fence_confirmed(records, get_fence_id(row))});
+                    .is_confirmed = are_fences_confirmed(records, row)});
     const auto owner = server.owners.find(row.owner);
     const Client* client = owner == server.owners.end() ? nullptr : owner->second.confirmed.get();
     if (client != nullptr && client->verifier == row.verifier) report.client = client->name;
   }
+  for (const uint64_t fence_id : records.fenced_former_host_ids) {
+    reports.push_back({.fence_id = fence_id,
+                       .client = {.host = "(client from before the restore)"},
+                       .is_confirmed = is_fence_confirmed(records, fence_id)});
+  }
   for (const auto& [fence_id, group] : records.imported_fences) {
-    reports.push_back({.fence_id = fence_id, .group = group});
+    reports.push_back(
+        {.fence_id = fence_id, .group = group, .client = find_host_name(records, fence_id)});
   }
   return reports;
 }
@@ -261,10 +374,10 @@ bool clear_fence(ServerState& server, uint64_t fence_id) {
     if (!user.row.is_fenced || get_fence_id(user.row) != fence_id) continue;
     user.row.is_fenced = false;
     store_row(server, user);
-    erase_fence(server.kernel_clients, fence_id);
+    erase_fences(server.kernel_clients, user.row);
     return true;
   }
-  return false;
+  return clear_former_host_fence(server, fence_id);
 }
 
 }  // namespace rangefs

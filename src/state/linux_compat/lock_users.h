@@ -8,6 +8,11 @@
 // revocations and restarts, and holds its fence (see fences.h). Only the client owner and its
 // verifier identify it, so a new certificate or address changes nothing.
 //
+// Only the unmount of the mount that had the locks erases the row. A second mount has the same
+// owner and verifier, so the row follows the client IDs of the first: Linux presents its stale one
+// before it asks for the next. Another verifier can be another network namespace, and erases
+// nothing.
+//
 // Any mutex other than that of the records may be held.
 
 #include "state/model/compound.h"
@@ -34,13 +39,24 @@ bool may_be_lock_user(ServerState& server, const Client& client);
 /// a lease period, unless it is fenced or has an overdue retry.
 void start_lock_user_expiry(ServerState& server, const std::shared_ptr<Client>& client);
 
-/// For a newly confirmed client. Erases the rows and fences of its earlier boots.
+/// Call before a client is confirmed, which ends the locks of its owner's other boots. Fences
+/// those, and returns false until every replica group has confirmed that.
+[[nodiscard]] bool prepare_client_boot(ServerState& server, const Client& client);
+
+/// For a newly confirmed client.
 void record_client_boot(ServerState& server, const Client& client);
 
-/// For DESTROY_CLIENTID, which Linux sends at its last unmount. Erases the client's row and fence.
+/// For each CREATE_SESSION of `client`.
+void record_mount_session(Compound& compound, Client& client);
+
+/// For RECLAIM_COMPLETE.
+void record_mount_return(ServerState& server, const Client& client);
+
+/// For DESTROY_CLIENTID, which Linux sends at a mount's end. Erases that mount's row and fence.
 void record_unmount(Compound& compound, const Client& client);
 
-/// Fences the client. Returns whether every replica group has confirmed that.
+/// For a refused reclaim. Fences the client, and returns whether every replica group has confirmed
+/// that.
 [[nodiscard]] bool fence_lock_user(ServerState& server, const Client& client);
 
 /// Call before an expired client is revoked, under its mutex. Fences it if it loses a lock or has

@@ -62,6 +62,14 @@ void record_lost_request(const Compound& compound) {
                          make_slot_key(sequence.session_id, sequence.slot_id)}] = *request;
 }
 
+std::optional<uint64_t> find_change_key(const Compound& compound) {
+  XdrReader reader{compound.remaining_operations};
+  if (reader.read_value<nfs::Op>() != nfs::Op::kSequence) return std::nullopt;
+  reader.read_value<nfs::SequenceArgs>();
+  const auto request = decode_request(compound.get_server(), reader);
+  return request ? std::optional{request->key} : std::nullopt;
+}
+
 void adopt_lost_requests(ServerState& server, const std::shared_ptr<Client>& client) {
   const uint64_t host_hash = make_host_hash(client->name.address, client->name.host);
   auto& requests = server.kernel_clients.lost_requests;

@@ -12,6 +12,10 @@ namespace rangefs {
 /// truncating OPEN if a client can still reclaim.
 void record_lost_request(const Compound& compound);
 
+/// The key of the WRITE, RENAME or truncating OPEN that follows the compound's current operation,
+/// if that is a SEQUENCE.
+[[nodiscard]] std::optional<uint64_t> find_change_key(const Compound& compound);
+
 /// Makes the lost requests of the client's host its pending changes. Requires `client->mutex`, and
 /// `client->recovery`.
 void adopt_lost_requests(ServerState& server, const std::shared_ptr<Client>& client);

@@ -1,14 +1,16 @@
 #include "state/linux_compat/peer_drains.h"
 
+#include "state/linux_compat/fences.h"
+
 namespace rangefs {
 
-uint64_t request_peer_drain(KernelClientRecords& records, uint64_t fence_id) {
+uint64_t request_peer_drain(KernelClientRecords& records, const Client& client) {
   if (!records.has_peer_groups) return 0;
   const std::scoped_lock lock{records.mutex};
   const uint64_t request_id = records.first_fence_version + ++records.drain_serial;
-  auto& drain =
-      records.peer_drains.try_emplace(fence_id, KernelClientRecords::PeerDrain{request_id - 1})
-          .first->second;
+  const KernelClientRecords::PeerDrain first_drain{.confirmed_id = request_id - 1,
+                                                   .boot_id = get_boot_id(client)};
+  auto& drain = records.peer_drains.try_emplace(get_fence_id(client), first_drain).first->second;
   records.on_peer_work();
   return drain.requested_id = request_id;
 }
@@ -29,9 +31,11 @@ bool is_host_registered(KernelClientRecords& records, uint64_t fence_id) {
 
 std::vector<uint64_t> list_hosts(KernelClientRecords& records) {
   const std::scoped_lock lock{records.mutex};
-  std::vector<uint64_t> fence_ids;
-  for (const auto& [fence_id, host] : records.hosts) fence_ids.push_back(fence_id);
-  return fence_ids;
+  // With the former hosts, because a restart before their fences asks for them again.
+  std::set<uint64_t> ids = records.former_host_ids;
+  for (const auto& [fence_id, host] : records.hosts) ids.insert(fence_id);
+  for (const auto& [boot_id, fence_id] : records.host_boots) ids.insert(boot_id);
+  return {ids.begin(), ids.end()};
 }
 
 void confirm_hosts(KernelClientRecords& records, std::span<const uint64_t> fence_ids) {
@@ -49,7 +53,7 @@ std::vector<DrainRequest> list_peer_drains(KernelClientRecords& records) {
   std::vector<DrainRequest> requests;
   for (auto& [fence_id, drain] : records.peer_drains) {
     if (drain.published_id <= drain.confirmed_id) drain.published_id = drain.requested_id;
-    requests.push_back({.id = drain.published_id, .fence_id = fence_id});
+    requests.push_back({.id = drain.published_id, .fence_id = fence_id, .boot_id = drain.boot_id});
   }
   return requests;
 }

@@ -16,7 +16,7 @@ namespace rangefs {
 
 /// Asks for a drain of the changes that the host has begun by now. Returns the request's ID, which
 /// differs from those of other groups and server instances, or 0 outside a cluster.
-uint64_t request_peer_drain(KernelClientRecords& records, uint64_t fence_id);
+uint64_t request_peer_drain(KernelClientRecords& records, const Client& client);
 
 [[nodiscard]] bool is_peer_drain_confirmed(KernelClientRecords& records, uint64_t fence_id,
                                            uint64_t request_id);

@@ -11,12 +11,20 @@ constexpr size_t kMaxPendingChangeCount = 4096;
 constexpr uint64_t kOverflowKey = 0;
 /// For each client. A further LOCKU also waits for the changes that begin after its first attempt.
 constexpr size_t kMaxPostponedUnlockCount = 4096;
-/// Linux waits up to 15 s before it retries a RENAME.
+/// Linux doubles its pause before each retry of a RENAME, within these bounds.
+constexpr Duration kMinRetryPause = std::chrono::milliseconds{100};
+constexpr Duration kMaxRetryPause = std::chrono::seconds{15};
 constexpr Duration kMaxRetryDelay = std::chrono::seconds{20};
+
+/// Until then, a retry can follow although an identical request has been counted for it.
+LeaseTime get_margin_end(const PendingChange& change) {
+  // A timer of Linux fires up to an eighth of its timeout late.
+  return change.retry_reply_time + change.retry_pause + change.retry_pause / 8 + kRetryMargin;
+}
 
 bool is_pending(const PendingChange& change, LeaseTime now) {
   return change.executing_count > 0 || change.awaited_retry_count > 0 ||
-         now < change.retry_reply_time + kRetryMargin;
+         now < get_margin_end(change);
 }
 
 void erase_if_finished(const ServerState& server, KernelClientState& state, uint64_t key) {
@@ -33,6 +41,14 @@ void erase_if_finished(const ServerState& server, KernelClientState& state, uint
       })) {
     state.unlock_start_times.clear();
   }
+}
+
+void schedule_erasure(ServerState& server, const std::shared_ptr<Client>& client, uint64_t key) {
+  server.timers.add_timer(get_margin_end(client->kernel.pending_changes.at(key)), client,
+                          [key](EventContext& context, const auto& alive) {
+                            const std::scoped_lock lock{alive->mutex};
+                            erase_if_finished(context.server, alive->kernel, key);
+                          });
 }
 
 /// Returns the entry for `key`, or the shared one if the table is full.
@@ -97,10 +113,14 @@ void acknowledge_refusals(ServerState& server, Client& client, const nfs::Sequen
   }
 }
 
-void end_attempt(ServerState& server, const std::shared_ptr<Client>& client, uint64_t key,
-                 bool is_retried) {
-  if (is_retried) await_retry(server, client, key);
+void end_attempt(ServerState& server, const std::shared_ptr<Client>& client,
+                 const ChangeAttempt& attempt, bool causes_retry) {
+  const uint64_t key = attempt.key;
   PendingChange& change = client->kernel.pending_changes.at(key);
+  if (causes_retry && attempt.has_growing_pauses) {
+    change.retry_pause = std::clamp(2 * change.retry_pause, kMinRetryPause, kMaxRetryPause);
+  }
+  if (causes_retry && attempt.survives_its_program) await_retry(server, client, key);
   --change.executing_count;
   store_change(server, *client, key, change);
   erase_if_finished(server, client->kernel, key);
@@ -111,11 +131,7 @@ void await_retry(ServerState& server, const std::shared_ptr<Client>& client, uin
   auto& [entry_key, change] = add_change(client->kernel, key, now);
   if (entry_key != kOverflowKey) ++change.awaited_retry_count;
   change.retry_reply_time = now;
-  server.timers.add_timer(now + kRetryMargin, client,
-                          [erased_key = entry_key](EventContext& context, const auto& alive) {
-                            const std::scoped_lock lock{alive->mutex};
-                            erase_if_finished(context.server, alive->kernel, erased_key);
-                          });
+  schedule_erasure(server, client, entry_key);
 }
 
 void adopt_stored_changes(ServerState& server, const std::shared_ptr<Client>& client) {
@@ -136,6 +152,11 @@ void adopt_stored_changes(ServerState& server, const std::shared_ptr<Client>& cl
         .is_stored = true};
     if (row.written_file_id != 0) {
       change.written_bytes = {row.written_file_id, {row.first_offset, row.last_offset}};
+    } else if (row.retry_count > 0) {
+      // It may be a RENAME, whose pause began before the start of this server.
+      change.retry_reply_time = {};
+      change.retry_pause = kMaxRetryPause;
+      schedule_erasure(server, client, key);
     }
   }
   for (auto& [key, change] : changes) store_change(server, *client, key, change);

@@ -19,8 +19,9 @@
 
 namespace rangefs {
 
-/// Linux retries an asynchronous request after 100 ms. A change stays pending this long after a
-/// reply that causes a retry, because an identical request may have been taken for that retry.
+/// Linux retries a WRITE after 100 ms. A change stays pending this long after a reply that causes a
+/// retry, and a RENAME also for its longer pause, because an identical request may have been taken
+/// for that retry.
 inline constexpr Duration kRetryMargin = std::chrono::milliseconds{300};
 
 /// Starts an attempt of the change with `key` on `slot_id`, and returns the key for `end_attempt`.
@@ -35,9 +36,9 @@ void record_refusal(Client& client, uint64_t key, uint32_t slot_id);
 /// Call for each new request. Forgets the refusals whose slots it shows to be reused or free.
 void acknowledge_refusals(ServerState& server, Client& client, const nfs::SequenceArgs& sequence);
 
-/// `is_retried` is whether Linux will send the request again, even if its program is killed.
-void end_attempt(ServerState& server, const std::shared_ptr<Client>& client, uint64_t key,
-                 bool is_retried);
+/// `causes_retry` is whether the reply asks Linux to send the request again.
+void end_attempt(ServerState& server, const std::shared_ptr<Client>& client,
+                 const ChangeAttempt& attempt, bool causes_retry);
 
 /// Counts a request that failed on the client's previous session.
 void await_retry(ServerState& server, const std::shared_ptr<Client>& client, uint64_t key);

@@ -51,8 +51,9 @@ void advance_resend_window(ServerState& server, Client& client, const nfs::Seque
   if (!window.is_open || window.start_time == kNever) return;
   ++window.request_count;
   if (sequence.highest_slot_id == 0) ++window.idle_request_count;
-  const bool is_drained =
-      window.request_count > kMaxRequestCount || window.idle_request_count >= kMinIdleRequestCount;
+  const bool is_drained = window.idle_request_count >= kMinIdleRequestCount ||
+                          (window.request_count > kMaxRequestCount &&
+                           !has_several_connections(client.kernel.arrival_order));
   if (is_drained && server.get_lease_time() >= window.start_time + kMinDuration &&
       settle_queued_changes(server, client)) {
     window.is_open = false;

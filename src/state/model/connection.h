@@ -63,7 +63,9 @@ class Connection {
   /// Used only by the core.
   struct CoreState {
     std::shared_ptr<Session> last_session;  ///< Accessed only while a record is delivered.
-    std::mutex mutex;                       ///< Guards the fields below.
+    /// Of its latest CREATE_SESSION that failed with NFS4ERR_STALE_CLIENTID, or 0.
+    std::atomic<uint64_t> stale_client_id = 0;
+    std::mutex mutex;  ///< Guards the fields below.
     std::vector<std::weak_ptr<Session>> backchannel_sessions;
     std::weak_ptr<Client> latest_client;  ///< That it created or bound a backchannel for.
     bool is_disconnected = false;

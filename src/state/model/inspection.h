@@ -243,6 +243,7 @@ struct FenceList {
 struct DrainRequest {
   uint64_t id = 0;
   uint64_t fence_id = 0;
+  uint64_t boot_id = 0;
   bool operator==(const DrainRequest&) const = default;
 };
 

@@ -22,6 +22,11 @@ struct KernelClientRecords {
     uint64_t record_id = 0;
     LogPosition position = 0;  ///< Of the latest change of `row`.
     LeaseTime lock_time{};
+    uint64_t client_id = 0;  ///< From its KernelMountRow, or 0.
+  };
+  struct Fence {
+    uint64_t version = 0;  ///< The `fence_version` that first had it.
+    uint32_t reference_count = 0;
   };
   struct Downgrade {
     uint64_t record_id = 0;
@@ -34,6 +39,7 @@ struct KernelClientRecords {
   /// See state/linux_compat/host_drains.h.
   struct Host {
     KernelHostRow row;
+    uint64_t boot_id = 0;  ///< 0 if only release 0.5.0 has served the host.
     std::weak_ptr<Client> client;
     uint64_t requested_serial = 0;
     uint64_t drained_serial = 0;
@@ -47,6 +53,7 @@ struct KernelClientRecords {
     uint64_t confirmed_id = 0;
     uint64_t published_id = 0;
     uint64_t requested_id = 0;
+    uint64_t boot_id = 0;
   };
 
   /// Other replica groups hold a part of the namespace, and must know each fence.
@@ -57,14 +64,22 @@ struct KernelClientRecords {
 
   std::mutex mutex;  ///< Only the timers' mutex is taken under it. Guards the fields below.
   std::map<Identity, LockUser> lock_users;
-  /// By fence ID: the `fence_version` that first had the fence.
-  std::map<uint64_t, uint64_t> fence_versions;
+  std::map<uint64_t, Fence> fences;  ///< By fence ID or boot ID.
   /// Counts the changes of this group's fences, from a random number for each server instance.
   uint64_t fence_version = 0;
   uint64_t first_fence_version = 0;
   uint64_t confirmed_fence_version = 0;  ///< Every peer group has stored this version.
   std::set<std::pair<uint64_t, std::string>> imported_fences;  ///< Fence IDs, and their groups.
-  std::map<uint64_t, Host> hosts;                              ///< By fence ID.
+  /// By group whose list lacks an imported fence: see `import_fences`.
+  std::map<std::string, uint64_t> withdrawal_versions;
+  // See state/linux_compat/former_hosts.h.
+  bool is_restored = false;
+  bool has_former_host_list = false;
+  std::set<uint64_t> former_host_ids;
+  std::set<uint64_t> returned_host_ids;
+  std::set<uint64_t> fenced_former_host_ids;
+  std::set<std::pair<uint64_t, uint64_t>> host_boots;  ///< The boot ID and fence ID of each host.
+  std::map<uint64_t, Host> hosts;                      ///< By fence ID.
   std::map<uint64_t, PeerDrain> peer_drains;   ///< By fence ID. Each has an unconfirmed request.
   std::function<void()> on_peer_work = [] {};  ///< See `NfsServer::set_peer_work_handler`.
   bool registers_hosts = false;

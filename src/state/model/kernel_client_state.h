@@ -15,6 +15,7 @@
 namespace rangefs {
 
 struct Callback;
+class Connection;
 
 struct WrittenBytes {
   FileId file_id = 0;
@@ -26,6 +27,8 @@ struct WrittenBytes {
 struct PendingChange {
   LeaseTime start_time{};                         ///< Of the first attempt.
   LeaseTime retry_reply_time = LeaseTime::min();  ///< Of the latest reply that causes a retry.
+  /// Since then, the longest time for which Linux can pause before a retry. 0 for a WRITE.
+  Duration retry_pause{};
   uint32_t executing_count = 0;
   uint32_t awaited_retry_count = 0;
   uint32_t refused_retry_count = 0;           ///< Retries that were overdue, and so must fail.
@@ -45,6 +48,7 @@ struct ChangeRefusal {
 struct ChangeAttempt {
   uint64_t key = 0;
   bool survives_its_program = false;  ///< Linux retries it even after its program is killed.
+  bool has_growing_pauses = false;    ///< Linux doubles the pause before each retry.
   bool has_live_program = false;      ///< It is a retry that only a live program sends.
 };
 
@@ -71,6 +75,10 @@ struct ArrivalOrder {
   std::vector<std::optional<uint64_t>> reassigned_slots;
   /// By a hash of a postponed operation: the `request_count` up to which it waits for both.
   std::map<uint64_t, uint64_t> barriers;
+  /// By the key of a change whose SEQUENCE has failed: its xid, which stays a gap until the retry.
+  std::multimap<uint64_t, uint32_t> refused_xids;
+  std::vector<std::weak_ptr<Connection>> connections;  ///< In the order of their first requests.
+  bool alternates_connections = false;                 ///< It has used one again after a newer one.
 };
 
 using SlotIdSet = boost::container::flat_set<uint32_t>;
@@ -95,6 +103,7 @@ struct KernelClientState {
   std::map<uint64_t, PendingChange> pending_changes;  ///< By a hash of the request.
   std::map<uint64_t, LeaseTime> unlock_start_times;   ///< Of postponed LOCKUs, by a hash of each.
   std::map<uint64_t, uint64_t> unlock_drain_ids;  ///< Their requests to the peer groups, likewise.
+  std::map<uint64_t, uint64_t> unlock_drain_serials;  ///< Their drains in this group, likewise.
   /// By slot: the refusals that the client may not have received, and that a restart must repeat.
   std::map<uint32_t, ChangeRefusal> refusals;
   ArrivalOrder arrival_order;
@@ -104,6 +113,8 @@ struct KernelClientState {
   std::map<uint64_t, LeaseTime> delayed_create_times;
   ResendWindow resend_window;
   std::set<FileId> resend_file_ids;  ///< See state/recovery/resend_grace.h.
+  /// The client ID that its mount had before this one, or 0. Readable without the mutex.
+  std::atomic<uint64_t> previous_client_id = 0;
   std::atomic<bool> has_resend_grace =
       false;  ///< That set is not empty. Readable without the mutex.
 };

@@ -5,6 +5,7 @@
 #include "state/arbitration/record_leases.h"
 #include "state/delegation/delegations.h"
 #include "state/delegation/recalls.h"
+#include "state/linux_compat/fences.h"
 #include "state/linux_compat/kernel_client_guard.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
@@ -35,7 +36,10 @@ struct OpenTarget {
 uint64_t get_create_verifier(const Compound& compound, const nfs::CreateHow& create) {
   if (create.mode < CreateMode::kExclusive)
     return compound.call_record.value_or(CallRecord{}).serial;
-  return std::max(boost::endian::load_big_u64(create.verifier.data()), uint64_t{1});
+  // That of Linux is only its uptime and a process ID, which another host or boot can have too.
+  const Client& client = compound.get_client();
+  const uint64_t host_id = client.is_rangefs_library ? 0 : get_fence_id(client);
+  return std::max(boost::endian::load_big_u64(create.verifier.data()) ^ host_id, uint64_t{1});
 }
 
 NfsResult<OpenTarget> create_or_find_file(Compound& compound, const FileMetadata& directory,

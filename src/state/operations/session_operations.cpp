@@ -244,7 +244,10 @@ Status execute_operation(Compound& compound, const nfs::CreateSessionArgs& args)
   set_callback_target(*session, args.callback_program, args.callback_security);
   std::unique_lock registry_lock{server.registry_mutex};
   const auto client = find_client(compound, args.client_id);
-  if (!client) return Status::kStaleClientid;
+  if (!client) {
+    compound.connection->core_state.stale_client_id = args.client_id;
+    return Status::kStaleClientid;
+  }
   if (!client->is_confirmed && client->principal != compound.get_principal()) {
     return Status::kClidInUse;
   }
@@ -261,6 +264,7 @@ Status execute_operation(Compound& compound, const nfs::CreateSessionArgs& args)
   if (!client->is_confirmed) {
     // The client that this one replaces may have got a lock since the EXCHANGE_ID.
     if (must_await_expiry(compound, client->name.owner, client->verifier)) return Status::kDelay;
+    if (!prepare_client_boot(server, *client)) return Status::kDelay;
     confirm_client(*compound.context, client);
   }
 
@@ -280,6 +284,7 @@ Status execute_operation(Compound& compound, const nfs::CreateSessionArgs& args)
   server.sessions.emplace(session->id, session);
   client->sessions.push_back(session);
   record_host_session(server, client);
+  record_mount_session(compound, *client);
   const uint32_t flags = args.flags & nfs::kSessionBindBackchannel;
   const nfs::CreateSessionResult result{session->id, args.sequence_id, flags, fore_channel,
                                         back_channel};

@@ -151,6 +151,41 @@ struct KernelHostRow {
   bool is_overdue = false;  ///< See state/linux_compat/host_drains.h.
 };
 
+/// The boot ID of a KernelHostRow; see state/linux_compat/fences.h. The key is that row's.
+struct KernelBootRow {
+  static constexpr MetadataTable kTable{88};
+
+  uint64_t boot_id = 0;
+};
+
+/// The latest client ID of the mount that a KernelClientRow stands for. The key is that row's.
+struct KernelMountRow {
+  static constexpr MetadataTable kTable{89};
+
+  uint64_t client_id = 0;
+};
+
+/// A fence of a host that a restored group knows only by an ID, which is the key. See
+/// state/linux_compat/former_hosts.h.
+struct FormerHostFenceRow {
+  static constexpr MetadataTable kTable{90};
+};
+
+/// A replica group that has listed its kernel clients to the root group; see
+/// cluster/host_registry.h. The key is a hash of `group`.
+struct HostListRow {
+  static constexpr MetadataTable kTable{91};
+
+  std::string group;
+  bool is_complete = false;  ///< The children include every host of the group's first list.
+};
+
+/// The key is that of the HostListRow, and the host's ID.
+struct ListedHostRow {
+  using Parent = HostListRow;
+  static constexpr MetadataTable kTable = Parent::kTable;
+};
+
 /// A kernel client that has had a PendingChangeRow. The key is that of its ClientRow.
 struct ChangingClientRow {
   static constexpr MetadataTable kTable{42};
@@ -342,6 +377,7 @@ struct UndelegatedFileRow {
 using RecordRows =
     std::tuple<CallRecord, ClientRow, ClientFileRow, GraceRow, RestoreMarkRow, LastPathRow,
                StalePageRow, KernelClientRow, LockUsersRecordedRow, ImportedFenceRow, KernelHostRow,
+               KernelBootRow, KernelMountRow, FormerHostFenceRow, HostListRow, ListedHostRow,
                DowngradeRow, ChangingClientRow, PendingChangeRow, AuditEventRow, WitnessRow,
                VisitorRow, ReservedFileRow, SparseFileRow, AllocationChunkRow, UncountedFilesRow,
                TreeQuotaRow, UserQuotaRow, SnapshotScheduleRow, WildcardRow, CoveredFileRow,

@@ -16,7 +16,8 @@ def connect_kernel_client(member, host_name=b"desktop"):
     client.request_timeout = 40
     client.answers_probes = True
     client.credentials = wire.Credentials(1000, 1000)
-    client._owner, client._verifier = b"Linux NFSv4.1 " + host_name, b"boottime"
+    # A verifier is a boot time in nanoseconds, so each host has its own.
+    client._owner, client._verifier = b"Linux NFSv4.1 " + host_name, host_name.ljust(8)[:8]
     client.establish_session()
     client.complete_reclaim()
     return client
