@@ -10,6 +10,24 @@ constexpr uint32_t kOwner = 1000;
 
 Acl parse_acl(std::string_view text) { return Acl::parse_text(text).value(); }
 
+TEST(AclEvaluationTest, AFullListOfGroupsMayLackAnyHigherGroup) {
+  AuthSys credential{.uid = 7, .gid = 100};
+  while (credential.groups.size() < AuthSys::kMaxGroupCount)
+    credential.groups.push_back(100 + credential.groups.size());
+  const auto may_read = [&](uint32_t gid, std::string_view acl) {
+    const FileSecurity file{
+        .mode = 0604, .uid = kOwner, .gid = gid, .acl = acl.empty() ? Acl{} : parse_acl(acl)};
+    return Authorizer::check_access(make_credentials(credential), file, kMayRead) == Status::kOk;
+  };
+  EXPECT_FALSE(may_read(50, "u::rw,g::r,g:9000:-,o::r"));
+  EXPECT_FALSE(may_read(9000, ""));
+  EXPECT_TRUE(may_read(50, ""));
+  EXPECT_TRUE(may_read(50, "u::rw,g::r,g:60:-,g:9000:r,o::r"));
+  EXPECT_TRUE(may_read(100, "u::rw,g::r,g:9000:-,o::r"));
+  credential.groups.pop_back();
+  EXPECT_TRUE(may_read(50, "u::rw,g::r,g:9000:-,o::r"));
+}
+
 TEST(AclEvaluationTest, FollowsLinux) {
   const struct {
     const char* description;

@@ -5,6 +5,7 @@
 #include "state/protocol_fixture.h"
 #include "storage/schema/tables.h"
 #include "storage/schema/unknown_clients.h"
+#include "wire/copy_types.h"
 
 namespace rangefs::nfs {
 namespace {
@@ -12,6 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr const char* kOwner = "Linux NFSv4.2 desktop";
+/// For this long after a restart, a delayed rename can follow an identical one.
+constexpr Duration kMaxRenamePause = 18s;
 
 class KernelClientGuardTest : public ProtocolTest {
  protected:
@@ -139,6 +142,8 @@ TEST_F(PendingChangeTest, AfterARestartNewLocksWaitForTheRetryOfARename) {
   recover_without_lock();
   EXPECT_EQ(lock_guard(), Status::kGrace);
   EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kOk);
+  EXPECT_EQ(lock_guard(), Status::kGrace);
+  advance_time(kMaxRenamePause, {kernel_});
   EXPECT_EQ(lock_guard(), Status::kOk);
   EXPECT_TRUE(store->list_rows<PendingChangeRow>().empty());
 }
@@ -153,6 +158,7 @@ TEST_F(PendingChangeTest, AfterARestartUnlockWaitsForTheRetryOfARename) {
   end_grace();
   EXPECT_EQ(wait_for_status(*kernel_, send_unlock()), Status::kDelay);
   EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kOk);
+  advance_time(kMaxRenamePause, {kernel_});
   EXPECT_EQ(kernel_->get_reply(send_unlock()).status, Status::kOk);
 }
 
@@ -168,6 +174,7 @@ TEST_F(PendingChangeTest, SecondRestartDoesNotFreeAClosedGuard) {
   kernel_->complete_reclaims();
   EXPECT_EQ(lock_guard(), Status::kGrace);
   EXPECT_EQ(kernel_->get_reply(send_rename(*kernel_)).status, Status::kOk);
+  advance_time(kMaxRenamePause, {kernel_});
   EXPECT_EQ(lock_guard(), Status::kOk);
   EXPECT_TRUE(store->list_rows<ClientFileRow>().empty());
 }
@@ -380,13 +387,13 @@ TEST_F(PendingChangeTest, UnlockWaitsForThePauseOfARenameThatAnIdenticalOneWasTa
 TEST_F(KernelClientGuardTest, UnlockWaitsForADrainIfTheClientHasSeveralConnections) {
   TestClient other_connection{*this, kOwner};
   const auto use_slot = [&](uint32_t sequence_id) {
-    const SequenceArgs sequence{kernel_->session_id, sequence_id, 1, 1};
+    const SequenceArgs sequence{kernel_->session_id, sequence_id, 2, 2};
     ASSERT_EQ(other_connection.get_reply(other_connection.send_without_sequence(sequence)).status,
               Status::kOk);
   };
   use_slot(1);
-  // Slot 1 has a request that has yet to arrive.
-  kernel_->highest_slot_id = 1;
+  // Slot 2 has a request that has yet to arrive.
+  kernel_->highest_slot_id = 2;
   EXPECT_EQ(wait_for_status(*kernel_, send_unlock()), Status::kDelay);
   use_slot(2);
   EXPECT_EQ(wait_for_status(*kernel_, send_unlock()), Status::kOk);
@@ -405,6 +412,38 @@ TEST_F(KernelClientGuardTest, ExclusiveCreateFailsForTheSameVerifierOfAnotherHos
   ASSERT_EQ(create_file(*kernel_), Status::kOk);
   EXPECT_EQ(create_file(*kernel_), Status::kOk);
   EXPECT_EQ(create_file(add_client("Linux NFSv4.2 laptop")), Status::kExist);
+}
+
+TEST_F(KernelClientGuardTest, CopyPastTheSourcesEndMakesLinuxCopyTheDataItself) {
+  kernel_->minor_version = 2;
+  const CopyArgs copy{.source_stateid = guard_.stateid, .stateid = ledger_.stateid, .count = 1};
+  EXPECT_EQ(kernel_
+                ->call_server(PutFhArgs{guard_.filehandle}, SaveFhArgs{},
+                              PutFhArgs{ledger_.filehandle}, copy)
+                .status,
+            Status::kXDev);
+}
+
+TEST_F(KernelClientGuardTest, SecondOpenOfASnapshotFileAdvancesTheSameStateid) {
+  store->create_named_snapshot("sunday").value();
+  const auto open_copy = [&] {
+    return kernel_->get_opened_file(
+        kernel_->send_request(PutRootFhArgs{}, LookupArgs{".snapshot"}, LookupArgs{"sunday"},
+                              OpenArgs{.share_access = kShareRead,
+                                       .owner = {.name = "reader"},
+                                       .claim = {.type = ClaimType::kName, .name = "ledger"}},
+                              GetFhArgs{}));
+  };
+  const auto close_copy = [&](const OpenFile& file) {
+    return kernel_->call_server(PutFhArgs{file.filehandle}, CloseArgs{.stateid = file.stateid})
+        .status;
+  };
+  const OpenFile first = open_copy();
+  const OpenFile second = open_copy();
+  EXPECT_EQ(second.stateid, (Stateid{2, first.stateid.other}));
+  EXPECT_EQ(close_copy(first), Status::kOldStateid);
+  EXPECT_EQ(close_copy(second), Status::kOk);
+  EXPECT_EQ(open_copy().stateid.seqid, 1);
 }
 
 TEST_F(PendingChangeTest, UnlockDoesNotWaitForALaterWrite) {
@@ -957,7 +996,7 @@ TEST_F(PeerDrainTest, RestartKeepsTheDelayedRenameOfAHostWithoutOpenFiles) {
   advance_time(2s);
   EXPECT_FALSE(server->settle_drain(fence_id, serial));
   ASSERT_EQ(renamer.get_reply(send_rename(renamer)).status, Status::kOk);
-  advance_time(1s);
+  advance_time(kMaxRenamePause, {&renamer});
   EXPECT_TRUE(server->settle_drain(fence_id, serial));
 }
 
@@ -1180,6 +1219,7 @@ TEST_F(FormerHostTest, GracePeriodEndsOnlyAfterEveryGroupHasTheFence) {
   confirm_fences();
   EXPECT_TRUE(has_grace_ended());
 
+  add_client("clerk").open_file("durable file");
   restart_server();
   recover_session();
   kernel_->complete_reclaims();

@@ -17,7 +17,9 @@ bool is_permitted(const Credentials& caller, const FileSecurity& file, uint32_t 
   if (caller.uid == file.uid) return has_all(mode >> 6, required);
   // As on Linux, an ACL with an empty mask has no effect.
   if (!file.acl || (mode & S_IRWXG) == 0) {
-    return has_all(caller.is_in_group(file.gid) ? mode >> 3 : mode, required);
+    if (caller.is_in_group(file.gid)) return has_all(mode >> 3, required);
+    return has_all(mode, required) &&
+           (file.gid <= caller.last_listed_group || has_all(mode >> 3, required));
   }
   bool has_group_entry = false;
   for (const auto& [tag, id, permissions] : file.acl.get_entries()) {
@@ -27,6 +29,8 @@ bool is_permitted(const Credentials& caller, const FileSecurity& file, uint32_t 
         (tag == AclTag::kGroup && caller.is_in_group(id))) {
       if (is_granted) return true;
       has_group_entry = true;
+    } else if (!is_granted && (tag == AclTag::kOwningGroup || tag == AclTag::kGroup)) {
+      has_group_entry |= (tag == AclTag::kGroup ? id : file.gid) > caller.last_listed_group;
     }
   }
   return !has_group_entry && has_all(mode, required);

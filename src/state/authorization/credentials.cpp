@@ -10,7 +10,11 @@ bool Credentials::is_in_group(uint32_t group) const {
 }
 
 Credentials make_credentials(const AuthSys& credential) {
-  return {credential.uid, credential.gid, {credential.groups.begin(), credential.groups.end()}};
+  Credentials caller{
+      credential.uid, credential.gid, {credential.groups.begin(), credential.groups.end()}};
+  if (caller.groups.size() == AuthSys::kMaxGroupCount)
+    caller.last_listed_group = std::ranges::max(caller.groups);
+  return caller;
 }
 
 void squash_root(Credentials& caller) {

@@ -27,6 +27,8 @@ struct Credentials {
   boost::container::small_vector<uint32_t, AuthSys::kMaxGroupCount> groups;
   /// What the client's rule allows on the current file, even to root and to the file's owner.
   AccessMask permission_mask = kAllPermissions;
+  /// The caller may be in any group above this one: Linux fills a full list with the lowest IDs.
+  uint32_t last_listed_group = kNoGroup;
 
   bool operator==(const Credentials&) const = default;
   [[nodiscard]] bool is_root() const { return uid == 0; }

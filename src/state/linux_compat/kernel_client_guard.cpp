@@ -47,6 +47,9 @@ bool has_overlapping_lock(const FileState& file, const Holder& holder, LockRange
 }  // namespace
 
 void KernelClientGuard::record_request(const nfs::SequenceArgs& sequence) {
+  // The library sends a longer list of groups separately.
+  if (compound_.get_client().is_rangefs_library)
+    compound_.caller.last_listed_group = Credentials::kNoGroup;
   if (!is_kernel_client()) return;
   const uint32_t last_slot_id = compound_.session->fore_channel.max_requests - 1;
   compound_.is_slot_table_full = last_slot_id > 0 && sequence.highest_slot_id >= last_slot_id;

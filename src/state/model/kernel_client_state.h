@@ -111,6 +111,8 @@ struct KernelClientState {
   std::optional<QueueDrain> drain;
   /// While the host is overdue, by a hash of each creating OPEN: when it first got NFS4ERR_DELAY.
   std::map<uint64_t, LeaseTime> delayed_create_times;
+  /// By a hash of the owner and the file: the seqid of each open below `.snapshot`.
+  std::map<uint64_t, uint32_t> snapshot_open_seqids;
   ResendWindow resend_window;
   std::set<FileId> resend_file_ids;  ///< See state/recovery/resend_grace.h.
   /// The client ID that its mount had before this one, or 0. Readable without the mutex.

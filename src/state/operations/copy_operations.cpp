@@ -22,7 +22,11 @@ NfsResult<std::string> read_source(Compound& compound, const nfs::CopyArgs& args
   RANGEFS_RETURN_IF_ERROR(
       admit_read(compound, *file, metadata, args.source_stateid, get_io_range(offset, size)));
   RANGEFS_RETURN_IF_ERROR(check_restore_mark_for_read(*file, compound.get_client()));
-  if (offset > metadata.size || count > remaining_size) return Failure{Status::kInval};
+  if (offset > metadata.size || count > remaining_size) {
+    // Linux limits the range to its own size, which includes buffered writes beyond that range.
+    // Only after NFS4ERR_XDEV does it copy the data itself and still use COPY for later calls.
+    return Failure{compound.get_client().is_linux ? Status::kXDev : Status::kInval};
+  }
   std::string data(size, '\0');
   const auto result = store.read_file(file->id, offset, data);
   if (!result && result.error() == StoreError::kWouldBlock) {

@@ -91,8 +91,11 @@ NfsResult<OpenTarget> find_target(Compound& compound, const nfs::OpenArgs& args)
   }
   RANGEFS_ASSIGN_OR_RETURN(target,
                            create_or_find_file(compound, directory, args.claim.name, *args.create));
+  // Linux takes any difference for a creation, and then skips its check of the read permission.
   target.change_info = {false, directory.change,
-                        store.get_metadata(directory.file_id).value_or(directory).change};
+                        target.is_created
+                            ? store.get_metadata(directory.file_id).value_or(directory).change
+                            : directory.change};
   return target;
 }
 

@@ -3,6 +3,7 @@
 #include "base/snapshot_directory.h"
 #include "state/access/access_events.h"
 #include "state/access/authorization.h"
+#include "state/linux_compat/request_keys.h"
 #include "state/model/filehandles.h"
 #include "state/model/stateids.h"
 #include "state/operations/directory_page.h"
@@ -67,6 +68,37 @@ nfs::Stateid make_stateid(Compound& compound) {
   return encode_stateid(kSnapshotFileId, {++compound.get_server().snapshot_stateid_count, 1});
 }
 
+/// RFC 8881 section 9.9: an owner's next OPEN of the current file gives the same stateid, with the
+/// next seqid. After any other, Linux stops all its requests for a recovery.
+nfs::Stateid make_open_stateid(Compound& compound, std::string_view owner) {
+  Client& client = compound.get_client();
+  if (client.is_rangefs_library) return make_stateid(compound);
+  const std::string filehandle =
+      encode_filehandle(compound.get_server(), *compound.current.snapshot);
+  const uint64_t serial = hash_bytes(owner, hash_bytes(filehandle, client.name.client_id)) >> 16;
+  const std::scoped_lock lock{client.mutex};
+  auto& seqids = client.kernel.snapshot_open_seqids;
+  if (seqids.size() >= compound.get_server().options.limits.max_stateids_per_client &&
+      !seqids.contains(serial)) {
+    return make_stateid(compound);
+  }
+  return encode_stateid(kSnapshotFileId, {serial, ++seqids[serial]});
+}
+
+/// Applies a CLOSE or OPEN_DOWNGRADE to the result of `make_open_stateid`.
+Status change_open(Compound& compound, const nfs::Stateid& named, bool closes) {
+  const nfs::Stateid stateid = resolve_current_stateid(compound, named, true);
+  Client& client = compound.get_client();
+  const std::scoped_lock lock{client.mutex};
+  auto& seqids = client.kernel.snapshot_open_seqids;
+  const auto entry = seqids.find(boost::endian::load_big_u48(stateid.other.data() + 6));
+  if (entry == seqids.end()) return Status::kOk;
+  if (stateid.seqid != 0 && stateid.seqid < entry->second) return Status::kOldStateid;
+  ++entry->second;
+  if (closes) seqids.erase(entry);
+  return Status::kOk;
+}
+
 Status reply_stateid(Compound& compound, const nfs::Stateid& stateid) {
   compound.current.stateid = stateid;
   compound.reply(stateid);
@@ -90,7 +122,11 @@ Status check_open(Compound& compound, const nfs::OpenArgs& args) {
     return args.create && args.create->mode != nfs::CreateMode::kUnchecked ? Status::kExist
                                                                            : Status::kIsDir;
   }
-  if (args.create || (args.share_access & nfs::kShareWrite) != 0) return Status::kRoFs;
+  // O_CREAT alone changes nothing if the file exists.
+  const bool must_change =
+      args.create && (args.create->mode != nfs::CreateMode::kUnchecked ||
+                      args.create->attributes.mask.has(nfs::Attr::kSize) || !args.claim.has_name());
+  if (must_change || (args.share_access & nfs::kShareWrite) != 0) return Status::kRoFs;
   if ((args.share_access & nfs::kShareRead) == 0 || (args.share_deny & nfs::kShareRead) != 0) {
     return Status::kInval;
   }
@@ -100,9 +136,10 @@ Status check_open(Compound& compound, const nfs::OpenArgs& args) {
     RANGEFS_ASSIGN_OR_RETURN(read, read_snapshot_file(compound, 0));
     return check_data_access(compound, read->file);
   }
-  RANGEFS_ASSIGN_OR_RETURN(file, find_child(compound, args.claim.name));
-  RANGEFS_RETURN_IF_ERROR(check_data_access(compound, *file));
-  set_current_file(compound, file->location);
+  const auto file = find_child(compound, args.claim.name);
+  if (!file) return args.create && file.error() == Status::kNoEnt ? Status::kRoFs : file.error();
+  RANGEFS_RETURN_IF_ERROR(check_data_access(compound, **file));
+  set_current_file(compound, (*file)->location);
   return Status::kOk;
 }
 
@@ -219,16 +256,18 @@ Status execute_in_snapshot(Compound& compound, const nfs::ReadLinkArgs& /*args*/
 
 Status execute_in_snapshot(Compound& compound, const nfs::OpenArgs& args) {
   RANGEFS_RETURN_IF_ERROR(check_open(compound, args));
-  compound.current.stateid = make_stateid(compound);
+  compound.current.stateid = make_open_stateid(compound, args.owner.name);
   return reply_result(compound, nfs::OpenResult{.stateid = *compound.current.stateid,
                                                 .flags = nfs::kOpenResultPosixLocks});
 }
 
 Status execute_in_snapshot(Compound& compound, const nfs::OpenDowngradeArgs& args) {
+  RANGEFS_RETURN_IF_ERROR(change_open(compound, args.stateid, /*closes=*/false));
   return reply_next_stateid(compound, args.stateid);
 }
 
-Status execute_in_snapshot(Compound& compound, const nfs::CloseArgs& /*args*/) {
+Status execute_in_snapshot(Compound& compound, const nfs::CloseArgs& args) {
+  RANGEFS_RETURN_IF_ERROR(change_open(compound, args.stateid, /*closes=*/true));
   return reply_stateid(compound, nfs::kInvalidStateid);
 }
 
