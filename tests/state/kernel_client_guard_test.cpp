@@ -720,6 +720,21 @@ TEST_P(ArrivalOrderTest, UnlockWaitsForTheRetryOfAWriteThatFailsInSequence) {
   EXPECT_EQ(unlock_guard(4, 1), Status::kOk);
 }
 
+TEST_F(KernelClientGuardTest, OneWriteOfEachFileIsDelayedWhileAnUnlockWaitsForTheQueue) {
+  kernel_->highest_slot_id = 15;
+  ASSERT_EQ(kernel_->get_reply(send_unlock()).status, Status::kDelay);
+  EXPECT_EQ(write_ledger("first"), Status::kOk);
+  advance_time(1100ms);
+  EXPECT_EQ(write_ledger("second"), Status::kDelay);
+  EXPECT_EQ(write_ledger("third"), Status::kOk);
+  EXPECT_EQ(write_ledger("second"), Status::kDelay);
+  kernel_->highest_slot_id = 0;
+  const uint32_t unlock = send_unlock();
+  EXPECT_FALSE(kernel_->has_reply(unlock));
+  EXPECT_EQ(write_ledger("second"), Status::kOk);
+  EXPECT_EQ(wait_for_status(*kernel_, unlock), Status::kOk);
+}
+
 TEST_P(ArrivalOrderTest, GapExpiresOnAHostThatIsNeverIdle) {
   EXPECT_EQ(unlock_guard(2, 1), Status::kDelay);
   uint32_t counter = 3;

@@ -2,6 +2,8 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "state/linux_compat/write_throttle.h"
+
 namespace rangefs {
 namespace {
 
@@ -108,6 +110,7 @@ bool have_earlier_requests_arrived(const Compound& compound, uint64_t key) {
   ArrivalOrder& order = compound.get_client().kernel.arrival_order;
   if (has_several_connections(order)) return false;
   const auto entry = order.barriers.extract(key);
+  if (!entry) record_queue_check(compound, !compound.is_slot_table_full);
   if (!entry && compound.is_slot_table_full) return false;
   const uint64_t barrier = entry ? entry.mapped() : order.request_count;
   if (std::ranges::none_of(order.gaps, [&](const auto& gap) { return gap.second <= barrier; }) &&

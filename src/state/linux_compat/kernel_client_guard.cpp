@@ -11,6 +11,7 @@
 #include "state/linux_compat/queue_drain.h"
 #include "state/linux_compat/request_keys.h"
 #include "state/linux_compat/resend_window.h"
+#include "state/linux_compat/write_throttle.h"
 
 namespace rangefs {
 namespace {
@@ -76,7 +77,11 @@ Status KernelClientGuard::check_operation(const nfs::WriteArgs& args) {
   const FileId file_id = compound_.current.file_id;
   const LockRange range = LockRange::from_length(args.offset, args.data.size())
                               .value_or(LockRange{args.offset, args.offset});
-  return begin_change(make_request_key(file_id, args), true, WrittenBytes{file_id, range});
+  const uint64_t key = make_request_key(file_id, args);
+  RANGEFS_RETURN_IF_ERROR(begin_change(key, true, WrittenBytes{file_id, range}));
+  const std::scoped_lock lock{compound_.get_client().mutex};
+  return !compound_.progress.was_parked && must_throttle_write(compound_, key) ? Status::kDelay
+                                                                               : Status::kOk;
 }
 
 Status KernelClientGuard::check_operation(const nfs::RenameArgs& args) {

@@ -1,6 +1,7 @@
 #include "state/linux_compat/queue_drain.h"
 
 #include "state/linux_compat/pending_changes.h"
+#include "state/linux_compat/write_throttle.h"
 
 namespace rangefs {
 namespace {
@@ -37,6 +38,7 @@ void record_drain_request(const Compound& compound, const nfs::SequenceArgs& seq
   // Another request can take a slot before the state manager has woken the queue. It can also be a
   // change that is not pending yet.
   if (!is_fresh || compound.operation_count != 1) return;
+  if (drain.step == Step::kQueued) record_queue_check(compound, !compound.is_slot_table_full);
   if (drain.step == Step::kQueued && !compound.is_slot_table_full) {
     drain.step = Step::kInTransit;
     drain.awaited_slot_ids = list_unseen_slots(*compound.session, sequence.highest_slot_id);
