@@ -38,7 +38,7 @@ def check_retention(environment, is_control):
     subprocess.run("ip link set lo mtu 1500 gso_max_segs 1".split(), check=True)
     environment.start_server("--lease-seconds", LEASE_SECONDS, "--listen", UNLIMITED_ADDRESS)
     clerk = environment.start_client("clerk", UNLIMITED_ADDRESS)
-    clerk.run_source(f"with client.open('archive', 'c+') as file: file.write(0, b'x' * {FILE_SIZE})")
+    clerk.run_source(f"with client.open('archive', 'c+') as file: file.set_size({FILE_SIZE})")
     clerk.run_source("ledger = client.open('ledger', 'c+', delegation=False)")
     limit_link_from_server()
     holder = environment.start_client("holder")
