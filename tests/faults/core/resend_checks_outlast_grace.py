@@ -4,7 +4,8 @@
 The client has written one unstable record to each of 3,000 files, and the restart loses none. It
 asks about the files one after another, and each BEGIN_RESEND waits for a sync of the other clients'
 writes to a device of 50 MB/s. At the end of the second grace period the client is fenced.
-With --default-lease the run takes three minutes. With --control the other clients write nothing.
+With --default-lease it needs 20,000 files, and the run takes three minutes.
+With --control the other clients write nothing.
 """
 
 import pathlib
@@ -16,7 +17,7 @@ import time
 import harness
 
 LEASE_SECONDS = 90 if "--default-lease" in sys.argv else 5
-FILE_COUNT = 3000
+FILE_COUNT = 20000 if "--default-lease" in sys.argv else 3000
 COPIER_SOURCE = f"""
 clients = [rangefs.Client({harness.SERVER_ADDRESS!r}) for _ in range(2)]
 files = [client.open(f'copy{{index}}', 'c+') for index, client in enumerate(clients)]
