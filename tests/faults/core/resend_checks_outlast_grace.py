@@ -19,7 +19,7 @@ import harness
 LEASE_SECONDS = 90 if "--default-lease" in sys.argv else 5
 FILE_COUNT = 20000 if "--default-lease" in sys.argv else 3000
 COPIER_SOURCE = f"""
-clients = [rangefs.Client({harness.SERVER_ADDRESS!r}) for _ in range(2)]
+clients = [rangefs.Client({harness.SERVER_ADDRESS!r}) for _ in range(4)]
 files = [client.open(f'copy{{index}}', 'c+') for index, client in enumerate(clients)]
 
 def write_repeatedly(file):
