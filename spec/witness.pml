@@ -304,6 +304,14 @@ end:
      }
   :: d_step { c == 1 && (records & ~unresolved & VISITOR(c)) != 0 -> change_records(0, VISITOR(c)); skip }
   :: d_step { (must_report & BIT(c)) != 0 -> report_notes(c) }
+  :: d_step { /* The report times out, and is repeated in another session. */
+       (awaits_report_reply & BIT(c)) != 0 && report_position[c] > 0 ->
+#ifdef WITHOUT_DURABLE_REPEATED_REPORT
+       report_position[c] = 0
+#else
+       report_position[c] = len(unsynced)
+#endif
+     }
   :: d_step {
        (awaits_report_reply & BIT(c)) != 0 && report_position[c] == 0 ->
        awaits_report_reply = awaits_report_reply & ~BIT(c);

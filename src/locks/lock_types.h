@@ -16,9 +16,13 @@ struct LockRange {
 
   /// Converts an NFS offset and length (RFC 8881 section 18.10.3); an all-ones length is unbounded.
   /// Returns nothing if `length` is 0 or `offset + length` overflows.
+  /// The last two offsets count as one byte, because no length expresses all but the last offset.
   static constexpr std::optional<LockRange> from_length(uint64_t offset, uint64_t length) {
-    if (length == kLastOffset) return LockRange{offset, kLastOffset};
-    if (length == 0 || length > kLastOffset - offset) return std::nullopt;
+    if (length == 0 || (length != kLastOffset && length > kLastOffset - offset))
+      return std::nullopt;
+    if (length >= kLastOffset - offset) {
+      return LockRange{std::min(offset, kLastOffset - 1), kLastOffset};
+    }
     return LockRange{offset, offset + length - 1};
   }
   /// The NFS length: all ones if the range is unbounded.

@@ -20,6 +20,10 @@ constexpr uint64_t kLastOffset = LockRange::kLastOffset;
 TEST(LockRangeTest, ConvertsNfsLengths) {
   EXPECT_EQ(LockRange::from_length(4096, 4096), (LockRange{4096, 8191}));
   EXPECT_EQ(LockRange::from_length(7, kLastOffset), (LockRange{7, kLastOffset}));
+  EXPECT_EQ(LockRange::from_length(7, kLastOffset - 7), (LockRange{7, kLastOffset}));
+  EXPECT_EQ(LockRange::from_length(7, kLastOffset - 8), (LockRange{7, kLastOffset - 2}));
+  EXPECT_EQ(LockRange::from_length(kLastOffset, kLastOffset),
+            (LockRange{kLastOffset - 1, kLastOffset}));
   EXPECT_EQ(LockRange::from_length(7, 0), std::nullopt);
   EXPECT_EQ(LockRange::from_length(2, kLastOffset - 1), std::nullopt);
   EXPECT_EQ((LockRange{7, kLastOffset}).get_length(), kLastOffset);

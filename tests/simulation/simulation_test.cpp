@@ -45,7 +45,7 @@ TEST(SimulationTest, OneServerKeepsEveryPromise) {
        "writes_with_old_seqid", "locks_reclaimed", "power_losses", "checkpoints",
        "waits_for_silent_holders", "death_proofs", "death_proofs_in_two_volumes", "shutdowns",
        "shutdown_timeouts", "bounds_widenings", "locks_beside_absent_clients",
-       "reclaims_in_one_compound", "losses_by_refused_resends"});
+       "reclaims_in_one_compound", "partial_reclaims", "losses_by_refused_resends"});
 }
 
 TEST(SimulationTest, ReplicaGroupKeepsEveryPromise) {

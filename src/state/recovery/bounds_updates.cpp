@@ -48,8 +48,6 @@ void store_bounds(ServerState& server, const FileState& file, Holder& holder,
   if (bounds == state.bounds) return;
   const bool is_widening = !state.bounds.includes(bounds);
   const std::scoped_lock lock{client.mutex};
-  // The server does not know yet what else the client holds.
-  if (!is_widening && is_reclaiming_file(client, file.id)) return;
   const LogPosition position = record_file_bounds(server, client, file.id, bounds, is_widening);
   if (is_widening) state.position = position;
   state.bounds = std::move(bounds);
@@ -71,13 +69,21 @@ void remove_bounds(ServerState& server, const FileState& file, Holder& holder) {
   widen_bounds(server, file, holder, {}, /*is_delegated=*/true);
 }
 
-/// Shrinks the bounds to the holder's locks, ranges and waiting requests, and `requested_range`.
+/// Whether the server does not know yet what else the client holds in the file.
+bool is_reclaim_pending(const FileState& file, Client& client) {
+  const std::scoped_lock lock{client.mutex};
+  return is_reclaiming_file(client, file.id);
+}
+
+/// Replaces the bounds by those of the holder's locks, ranges and waiting requests, and
+/// `requested_range`. No other function removes a byte from them.
 void trim_bounds(ServerState& server, FileState& file, Holder& holder,
                  std::optional<LockRange> requested_range = {}) {
   BoundsState& state = holder.bounds_state;
   state.trim_time = kNever;
   state.is_retained = false;
   if (!may_trim(file, holder)) return;
+  if (file.grace_count > 0 && is_reclaim_pending(file, *holder.client)) return;
   state.was_delegated = false;
   boost::container::small_vector<LockRange, 4> ranges;
   const auto add_wait = [&](const auto& wait) {

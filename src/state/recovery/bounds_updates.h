@@ -4,6 +4,7 @@
 //
 // At every position of the log, the bounds include all that the client can hold: they widen before
 // a grant, whose reply waits for that entry, and they shrink after a release, without a wait.
+// They only widen while the client reclaims the file.
 //
 // A first open is unbounded, so that neither its first lock nor a delegation waits for the log
 // again. The bounds stay the whole file while the holder uses a file that it has been delegated, or

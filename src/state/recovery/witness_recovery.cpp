@@ -68,6 +68,17 @@ bool keeps_in_grace(Client& witness, FileId file_id) {
   return entry != witness.recovery->files.end() && entry->second.bounds.is_unbounded();
 }
 
+void restore_reported_entry(Compound& compound, const nfs::WitnessedEntry& entry) {
+  ServerState& server = compound.get_server();
+  // First, because the visitor releases it as soon as its record has the entry.
+  add_grace_reference(server, *server.files.lock_file(entry.file_id));
+  if (add_reported_entry(server, entry)) {
+    compound.add_statistic(&ServerStatistics::witnessed_entries_restored);
+  } else {
+    release_grace_reference(*compound.context, *server.files.lock_file(entry.file_id));
+  }
+}
+
 void restore_host_entries(ServerState& server, HostWitness& witness) {
   const HostWitness::Memory memory = witness.begin_recovery();
   for (const nfs::ReportedEntry& slot : memory.slots) {
@@ -126,15 +137,10 @@ Status restore_witnessed_entries(Compound& compound, std::span<const nfs::Report
   for (const nfs::ReportedEntry& reported : entries) {
     const nfs::WitnessedEntry& entry = reported.entry;
     if (entry.access == 0 || entry.access > nfs::kShareBoth) return Status::kInval;
-    if (is_in_log(server, reported) || !keeps_in_grace(client, entry.file_id)) continue;
-    // First, because the visitor releases it as soon as its record has the entry.
-    add_grace_reference(server, *server.files.lock_file(entry.file_id));
-    if (add_reported_entry(server, entry)) {
-      compound.add_statistic(&ServerStatistics::witnessed_entries_restored);
-    } else {
-      release_grace_reference(*compound.context, *server.files.lock_file(entry.file_id));
-    }
-    // The witness forgets the entry, even if it was the visitor's reclaim that added it.
+    if (is_in_log(server, reported)) continue;
+    if (keeps_in_grace(client, entry.file_id)) restore_reported_entry(compound, entry);
+    // The witness forgets the entry at this reply, even if an earlier report or the visitor's
+    // reclaim added it.
     compound.require_durable(server.store.get_last_position());
   }
   const std::scoped_lock lock{client.mutex};

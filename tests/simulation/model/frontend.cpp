@@ -9,6 +9,8 @@ namespace rangefs::simulation {
 
 namespace {
 
+constexpr size_t kMaxBoundsExtentCount = 16;
+
 /// Covers a fast server clock, and the ticks for which the server may count time too coarsely.
 Duration get_full_silence(const Parameters& parameters) {
   return Duration{parameters.lease} * 99 / 100 - 2 * NfsServer::kMaxTickGap;
@@ -80,6 +82,7 @@ class Frontend::SimulatedConnection final
     frontend_.grace_checker_->record_activity(client_index_, activity.arrival_time);
     bool has_open = false;
     bool asks_for_new_lock = false;
+    bool is_partial_reclaim = false;
     if (const MessageSummary message = summarize_message(record, false); message.is_call) {
       ++activity.unanswered_call_count;
       const CompoundSummary compound = summarize_compound(record);
@@ -93,6 +96,8 @@ class Frontend::SimulatedConnection final
       }
       if (compound.count_operations(nfs::Op::kPutFh) > 1) record_combined_requests(compound);
       asks_for_new_lock = compound.asks_for_new_lock;
+      is_partial_reclaim = !activity.is_reclaim_complete && completion_xid_ != message.xid &&
+                           compound.count_operations(nfs::Op::kLock) > kMaxBoundsExtentCount;
       if (asks_for_new_lock) lock_xids_.insert(message.xid);
       if (access.subtrees[""] == AccessLevel::kRead) {
         activity.read_only_call_times[message.xid] = frontend_.world_.scheduler.get_time();
@@ -101,6 +106,10 @@ class Frontend::SimulatedConnection final
     const TimePoint now = frontend_.host_.read_clock();
     frontend_.server_->handle_record(shared_from_this(), record, now);
     if (asks_for_new_lock) frontend_.grace_checker_->check_lock_request(client_index_, now);
+    if (is_partial_reclaim) {
+      frontend_.world_.scheduler.count_event("partial_reclaims");
+      frontend_.world_.on_partial_reclaim(frontend_.address_.volume_index);
+    }
     if (has_open) frontend_.report_open_beside_delegation();
     frontend_.on_activity_();
     frontend_.world_.invite_fault(frontend_.world_.parameters.request_fault_permille);
@@ -246,6 +255,7 @@ Frontend::Frontend(World& world, ServerAddress& address, Store& store,
   world.oracle.record_server_start(address.volume_index);
   server_ = std::make_shared<NfsServer>(store, std::move(options), host_.read_clock());
   grace_checker_ = std::make_unique<GraceChecker>(world, address.volume_index, *server_, store);
+  bounds_checker_ = std::make_unique<BoundsChecker>(world.scheduler, *server_, store);
   address_.frontend = this;
   run_tick();
 }
@@ -341,6 +351,7 @@ void Frontend::run_tick() {
   for (const auto& connection : connections_) connection->check_access_level();
   server_->advance_time(host_.read_clock());
   grace_checker_->advance_time(get_serving_time());
+  bounds_checker_->check_unreclaimed_bounds();
   on_activity_();
   host_.schedule(scheduler.draw_duration(NfsServer::kTickInterval, NfsServer::kMaxTickGap * 9 / 10),
                  [this, weak_server = std::weak_ptr{server_}] {
@@ -371,7 +382,13 @@ void Frontend::recall_random_file() {
   const FileId file_id =
       kRootFileId + 1 + world_.scheduler.draw_index(world_.parameters.files.size());
   server_->recall_file(file_id, 100ms, host_.read_clock());
+  prepare_stop();
+}
+
+void Frontend::prepare_stop() {
   server_->trim_reclaim_bounds();
+  bounds_checker_->check_unreclaimed_bounds();
+  bounds_checker_->check_granted_locks();
   on_activity_();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "simulation/model/bounds_checker.h"
 #include "simulation/model/grace_checker.h"
 #include "simulation/model/world.h"
 #include "state/nfs_server.h"
@@ -23,7 +24,9 @@ class Frontend final : private ServerObserver {
   [[nodiscard]] NfsServer& get_server() { return *server_; }
   /// Administrative commands. Without `client_index`, the client is random.
   void revoke_client(std::optional<size_t> client_index);
-  /// Also trims the reclaim bounds, which must be safe at any time.
+  /// Trims the reclaim bounds, which must be safe at any time.
+  void prepare_stop();
+  /// Also calls `prepare_stop`.
   void recall_random_file();
 
  private:
@@ -57,6 +60,7 @@ class Frontend final : private ServerObserver {
   /// Events hold a weak reference, because they can outlive this object.
   std::shared_ptr<NfsServer> server_;
   std::unique_ptr<GraceChecker> grace_checker_;
+  std::unique_ptr<BoundsChecker> bounds_checker_;
   std::vector<std::shared_ptr<SimulatedConnection>> connections_;
   std::vector<ClientActivity> activities_;
   Time tick_time_ = get_running_time();

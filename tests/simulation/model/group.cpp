@@ -95,6 +95,12 @@ class Group final : public Service {
     for (ReplicaHost& replica : replicas_) replica.switch_over();
   }
 
+  void stop_server(Duration /*downtime*/) override {
+    for (ReplicaHost& replica : replicas_) replica.prepare_stop();
+    scheduler_.schedule(scheduler_.draw_skewed_duration(kMaxPlannedStopDuration),
+                        [this] { switch_over(); });
+  }
+
   void stall_all_disks(Duration duration) override {
     for (ReplicaHost& replica : replicas_) replica.get_stepped_store().stall_disk(duration);
   }

@@ -8,6 +8,7 @@
 #include "simulation/model/core_host.h"
 #include "simulation/model/mass_closer.h"
 #include "simulation/model/messages.h"
+#include "simulation/model/scattered_locker.h"
 
 namespace rangefs::simulation {
 namespace {
@@ -127,6 +128,9 @@ class LibraryClient final : public CoreHost {
     }
     if (administrator_) administrator_->start_thread();
     if (world_.parameters.features[kMassCloses]) mass_closer_.emplace(context_);
+    if (world_.parameters.has_scattered_locks && client_index_ == 0) {
+      scattered_locker_.emplace(context_);
+    }
     if (world_.parameters.features[kAppends]) {
       appender_.emplace(context_, journal_holder_, role_ == Role::kAuditor);
     }
@@ -164,6 +168,7 @@ class LibraryClient final : public CoreHost {
     applications_.clear();
     appender_.reset();
     mass_closer_.reset();
+    scattered_locker_.reset();
     context_.is_shutting_down = false;
   }
 
@@ -191,6 +196,7 @@ class LibraryClient final : public CoreHost {
   Holder& journal_holder_ = world_.oracle.add_holder(host_.get_name() + "/journal", client_index_);
   std::optional<Appender> appender_;
   std::optional<MassCloser> mass_closer_;
+  std::optional<ScatteredLocker> scattered_locker_;
 };
 
 }  // namespace

@@ -76,9 +76,10 @@ struct Parameters {
   bool opens_data_files_briefly = false;
   bool has_range_delegations = true;
   bool has_server_wide_grace = false;
-  bool commits_on_all = false;    ///< See GroupMemberOptions.
-  bool is_group = false;          ///< Volume 0 has three replicas.
-  bool has_host_clients = false;  ///< See `is_on_server_host`.
+  bool commits_on_all = false;       ///< See GroupMemberOptions.
+  bool is_group = false;             ///< Volume 0 has three replicas.
+  bool has_host_clients = false;     ///< See `is_on_server_host`.
+  bool has_scattered_locks = false;  ///< Client 0 has a ScatteredLocker.
   FeatureSet features;
   std::vector<FileLayout> files;
 

@@ -265,6 +265,7 @@ void ReplicaHost::switch_over() {
   if (!successor) return;
   scheduler_.trace("{} switches over to {}", host_.get_name(), *successor);
   scheduler_.count_event("switchovers");
+  frontend_->prepare_stop();
   is_stepping_down_ = true;
   frontend_.reset();
   host_.schedule(scheduler_.draw_skewed_duration(200ms), [this, successor, role = role_] {

@@ -28,6 +28,9 @@ class ReplicaHost final : private ReplicaStorage {
   void end_process(Duration downtime);
   /// Starts a planned switchover if this is the primary.
   void switch_over();
+  void prepare_stop() {
+    if (frontend_) frontend_->prepare_stop();
+  }
   /// These two need a stopped process.
   void replace_disk();
   /// Returns false if no image was saved.

@@ -42,6 +42,12 @@ class Schedule {
           clients_[client_index]->reset_connection(volume_index);
       });
     };
+    world_.on_partial_reclaim = [this](size_t volume_index) {
+      if (!are_faults_enabled_ || !scheduler_.draw_percent(30)) return;
+      const Duration downtime = scheduler_.draw_skewed_duration(1s);
+      record_server_fault(downtime + kMaxPlannedStopDuration);
+      services_[volume_index]->stop_server(downtime);
+    };
     world_.on_guarded_write = [this](size_t client_index, size_t volume_index) {
       if (are_faults_enabled_ && scheduler_.draw_percent(7))
         disturb_guarded_write(client_index, volume_index);
@@ -222,6 +228,7 @@ ScheduleResult run_schedule(const ScheduleOptions& options) {
   Scheduler scheduler{options.seed, options.is_tracing};
   Parameters parameters = draw_parameters(scheduler, options.is_group, options.allowed_features);
   parameters.has_host_clients = !options.is_group && options.seed % 4 == 3;
+  parameters.has_scattered_locks = options.seed % 47 == 5;
   Schedule{scheduler, parameters}.run();
   scheduler.count_event("simulated_milliseconds", scheduler.get_time() / 1ms);
   return {scheduler.get_violation(), scheduler.get_counters()};

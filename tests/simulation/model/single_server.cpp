@@ -48,6 +48,14 @@ class SingleServer final : public Service {
 
   void kill_server(const Host& /*host*/, Duration downtime) override { end_process(downtime); }
 
+  void stop_server(Duration downtime) override {
+    if (!frontend_) return;
+    scheduler_.trace("fault: {} stops for {}", host_.get_name(), downtime);
+    frontend_->prepare_stop();
+    host_.schedule(scheduler_.draw_skewed_duration(kMaxPlannedStopDuration),
+                   [=, this] { end_process(downtime); });
+  }
+
   void stall_all_disks(Duration duration) override { store_.stall_disk(duration); }
 
   void cut_all_power(Duration duration) override {

@@ -61,6 +61,8 @@ struct World {
                                                                                        size_t) {};
   /// An open that may start a handoff has executed. Its recovery entry is not durable yet.
   std::function<void(size_t volume_index)> on_open_beside_delegation = [](size_t) {};
+  /// A server has executed a compound that reclaims many locks, but not the client's last one.
+  std::function<void(size_t volume_index)> on_partial_reclaim = [](size_t) {};
   /// The server has sent a CB_WITNESS to the client.
   std::function<void(size_t client_index, size_t volume_index)> on_witnessed_entry = [](size_t,
                                                                                         size_t) {};

@@ -105,6 +105,20 @@ TEST_F(ServerScenario, AStableWriteSurvivesTheLossOfBothMachines) {
   EXPECT_EQ(clerk_.read_record("ledger", 0).expect_success(2 * kScenarioLease), "posted");
 }
 
+TEST_F(ServerScenario, ADeallocationSurvivesTheLossOfAnEarlierTruncation) {
+  batch_job_.open_file("ledger").expect_success();
+  clerk_.open_file("ledger").expect_success();
+  batch_job_.write_record("ledger", 0, "erased").expect_success();
+  stall_all_disks(200ms);
+  advance_time(20ms);  // A task that was scheduled before the stall still runs.
+  EXPECT_EQ(batch_job_.truncate_file("ledger").wait_for(20ms), Outcome::kPending);
+  clerk_.deallocate_record("ledger", 0).expect_success();
+  batch_job_.kill_process(1h);
+  cut_all_power(300ms);
+
+  EXPECT_EQ(clerk_.read_record("ledger", 0).expect_success(2 * kScenarioLease), "");
+}
+
 TEST_F(ServerScenario, AnUnstableWriteIsResentAfterAPowerLoss) {
   desktop_.open_and_lock("ledger", 0);
   stall_all_disks(200ms);

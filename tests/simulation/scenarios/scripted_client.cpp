@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "client/core/namespace_requests.h"
+#include "client/core/sparse_requests.h"
+
 namespace rangefs::simulation {
 namespace {
 
@@ -112,6 +115,22 @@ ScriptedCall ScriptedClient::write_record(const std::string& name, uint64_t inde
   return start_call<void>(name, text, [&](auto& core, auto buffer, auto callback) {
     core.write(files_.at(name), get_record_range(index).offset, buffer, stability,
                host_.read_clock(), callback);
+  });
+}
+
+ScriptedCall ScriptedClient::truncate_file(const std::string& name) {
+  return start_call<client::Attributes>(name, "", [&](auto& core, auto /*buffer*/, auto callback) {
+    core.execute(host_.read_clock(), [&](client::CoreState& state) {
+      client::set_attributes(state, files_.at(name), {.size = 0}, callback);
+    });
+  });
+}
+
+ScriptedCall ScriptedClient::deallocate_record(const std::string& name, uint64_t index) {
+  return start_call<void>(name, "", [&](auto& core, auto /*buffer*/, auto callback) {
+    core.execute(host_.read_clock(), [&](client::CoreState& state) {
+      client::deallocate_range(state, files_.at(name), get_record_range(index), callback);
+    });
   });
 }
 

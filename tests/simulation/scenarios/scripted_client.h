@@ -49,6 +49,8 @@ class ScriptedClient final : public CoreHost {
   [[nodiscard]] ScriptedCall write_record(const std::string& name, uint64_t index,
                                           std::string_view text,
                                           client::Stability stability = client::Stability::kStable);
+  [[nodiscard]] ScriptedCall truncate_file(const std::string& name);
+  [[nodiscard]] ScriptedCall deallocate_record(const std::string& name, uint64_t index);
   /// Opens the file and locks the record, and fails the test unless both succeed at once.
   void open_and_lock(const std::string& name, uint64_t index);
   [[nodiscard]] bool is_delegated(const std::string& name) const;

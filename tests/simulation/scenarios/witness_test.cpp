@@ -38,6 +38,19 @@ TEST_F(GroupWitnessScenario, OnlyTheHandedOverFileWaitsForAnAbsentVisitor) {
   check_absent_visitor();
 }
 
+TEST_F(GroupWitnessScenario, ARepeatedReportOutlastsASecondPowerLoss) {
+  batch_job_.open_file("own").expect_success();
+  hand_over_and_cut_power(kScenarioLease * 3 / 4);
+  desktop_.partition_host(5s);
+  batch_job_.write_record("own", 0, "the next primary serves").expect_success(4s);
+  stall_all_disks(9s);
+  advance_time(8s);  // The desktop's first report times out.
+  cut_all_power(300ms);
+
+  EXPECT_EQ(desktop_.lock_record("ledger", 1).wait_for(kScenarioLease), Outcome::kPending);
+  clerk_.write_record("ledger", 1, "still locked").expect_success();
+}
+
 TEST_F(ServerWitnessScenario, AVisitorReclaimsWhileItsWitnessIsAbsent) {
   hand_over_and_cut_power(1ms);
   desktop_.partition_host(kScenarioLease / 2);
