@@ -1,5 +1,7 @@
 // Bounds on the work that one request causes.
 
+#include <ctime>
+
 #include "state/protocol_fixture.h"
 #include "wire/range_types.h"
 
@@ -66,6 +68,71 @@ TEST_F(RequestCostTest, TransferWithoutADelegationHasTheOrdinaryStateidLimit) {
     ASSERT_EQ(client.call_server(FreeStateidArgs{stateid}).status, Status::kOk);
   }
   EXPECT_EQ(transfer_owners(client, file, 99).status, Status::kOk);
+}
+
+TEST_F(RequestCostTest, ChangesAreListedOnlyForAClientWithADelegation) {
+  TestClient& client = add_client("client");
+  const OpenFile file = client.open_file("ledger", kShareBoth | kWantNoDelegation);
+  const PutFhArgs put_file{file.filehandle};
+  const auto list_changes = [&](uint64_t since_change) {
+    return client.call_server(put_file, ListChangesArgs{since_change})
+        .get_result<ListChangesResult>(Op::kListChanges);
+  };
+  client.call_server(put_file, WriteArgs{.offset = 9 * kRecordSize, .data = "n"});
+  const uint64_t change = list_changes(0).change;
+  client.call_server(put_file, WriteArgs{.offset = kRecordSize, .data = "n"});
+  const auto ranges = list_changes(change).ranges;
+  ASSERT_EQ(ranges.size(), 1);
+  EXPECT_EQ(ranges[0].first, 0);
+  EXPECT_EQ(ranges[0].last, UINT64_MAX);
+  client.call_server(put_file, WantDelegationArgs{});
+  EXPECT_EQ(list_changes(change).ranges.at(0).first, kRecordSize);
+}
+
+class MixedWaiterCostTest : public ProtocolTest {
+ protected:
+  /// The CPU time of an unlock that grants a record to the readers among `waiter_count` waiters,
+  /// which are alternately readers and writers.
+  std::clock_t measure_unlock(int waiter_count) {
+    constexpr int kClientCount = 8;
+    constexpr uint32_t kUndelegated = kShareBoth | kWantNoDelegation;
+    const std::string name = std::to_string(waiter_count);
+    TestClient& holder = add_client(name);
+    const OpenFile held = holder.open_file(name, kUndelegated);
+    EXPECT_EQ(holder.lock_record(held, 0), Status::kOk);
+    for (int client_index = 0; client_index < kClientCount; ++client_index) {
+      TestClient& client = add_client(name + "." + std::to_string(client_index));
+      client.establish_session(1024);
+      const OpenFile file = client.open_file(name, kUndelegated);
+      for (int index = 0; index < waiter_count / kClientCount; ++index) {
+        const std::string owner = std::to_string(index);
+        client.send_request(
+            PutFhArgs{file.filehandle},
+            LockArgs{.type = index % 2 == 0 ? LockType::kBlockingRead : LockType::kBlockingWrite,
+                     .length = kRecordSize,
+                     .locker = {
+                         .is_new_owner = true, .stateid = file.stateid, .owner = {.name = owner}}});
+      }
+    }
+    advance_time(std::chrono::milliseconds{1100});  // The readers then pass the writers.
+    const int64_t initial_count = server->get_statistics().locks_granted;
+    const std::clock_t start_time = std::clock();
+    holder.unlock_record(held, 0);
+    const std::clock_t duration = std::clock() - start_time;
+    EXPECT_GE(server->get_statistics().locks_granted - initial_count, waiter_count / 2);
+    return duration;
+  }
+};
+
+// The factor is about 10. A cubic cost would give 1,000, and a noisy host must not fail the test.
+TEST_F(MixedWaiterCostTest, TenTimesTheWaitersCostFarLessThanTheCube) {
+  options.park_timeout = kLease;
+  restart_server();
+  const std::clock_t small_duration = measure_unlock(400);
+  const std::clock_t large_duration = measure_unlock(4000);
+  RecordProperty("microseconds",
+                 std::to_string(small_duration) + " " + std::to_string(large_duration));
+  EXPECT_LT(large_duration, 250 * small_duration);
 }
 
 }  // namespace

@@ -90,6 +90,20 @@ TEST_F(BlockStoreTest, ListsExactlyTheChangedBlocksAcrossARestart) {
   EXPECT_EQ(unwrap(unwrap(store_->open_view())->list_changed_ranges(file_id_, change)), expected);
 }
 
+TEST_F(BlockStoreTest, ListsALongChangeWithoutVisitingEachBlock) {
+  write_blocks(0, 400, 'a');
+  const uint64_t change = get_change();
+  write_blocks(0, 100, 'b');
+  write_blocks(399, 1, 'b');
+  unwrap(store_->write_checkpoint());
+  restart_after_power_loss();
+  const auto ranges = *store_->list_changed_ranges(file_id_, change, 2);
+  ASSERT_EQ(ranges.size(), 2);
+  EXPECT_GT(ranges[0].length, 100 * kBlockSize);
+  EXPECT_LE(ranges[0].length, 200 * kBlockSize);
+  EXPECT_EQ(ranges[1], (DataExtent{399 * kBlockSize, kBlockSize}));
+}
+
 TEST_F(BlockStoreTest, AChangeAttributeThatACrashUndidCoversTheWholeFile) {
   write_blocks(0, 4, 'a');
   store_->write_file(file_id_, 0, "lost").value();

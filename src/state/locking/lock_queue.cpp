@@ -1,5 +1,8 @@
 #include "state/locking/lock_queue.h"
 
+#include <boost/range/adaptor/map.hpp>
+#include <boost/range/iterator_range.hpp>
+
 #include "locks/yield_policy.h"
 #include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
@@ -61,6 +64,70 @@ bool has_expired_blocker(const FileState& file, const HeldLock& lock, LeaseTime 
          now >= file.lock_owners.at(conflict->owner).holder->client->lease_expiry.load();
 }
 
+/// An owner with a lock on all of `range`, or null. That lock blocks every other owner's waiter
+/// that a shared lock on `range` would block.
+const LockOwner* find_remaining_reader(const FileState& file, LockRange range) {
+  const auto held = file.locks.find_conflict({kUnknownOwner, range, LockKind::kExclusive});
+  return held && held->range.contains(range) ? &file.lock_owners.at(held->owner) : nullptr;
+}
+
+auto list_owner_waiters(FileState& file, const LockOwner& owner) {
+  const auto [first, last] =
+      file.lock_waiter_index.equal_range({owner.holder->client->serial, owner.name});
+  return boost::make_iterator_range(first, last) | boost::adaptors::map_values;
+}
+
+/// True only if one lock blocks every exclusive waiter that overlaps `range`.
+bool are_writers_blocked(FileState& file, LockRange range) {
+  const LockOwner* reader = find_remaining_reader(file, range);
+  return reader != nullptr && list_owner_waiters(file, *reader).empty();
+}
+
+/// Tells whether waiters conflict with a held lock. One lock usually blocks most of a queue, so it
+/// tries the previous one before it searches the table. The locks must not change meanwhile.
+class BlockerCache {
+ public:
+  explicit BlockerCache(const FileState& file) : file_(file) {}
+
+  bool is_blocked(const LockWaiter& waiter) {
+    if (owner_ != nullptr &&
+        conflicts_with(waiter, *owner_->holder->client, {owner_->name, lock_})) {
+      return true;
+    }
+    const auto conflict = file_.locks.find_conflict(get_request(file_, waiter).lock);
+    if (!conflict) return false;
+    lock_ = *conflict;
+    owner_ = &file_.lock_owners.at(lock_.owner);
+    return true;
+  }
+
+ private:
+  const FileState& file_;
+  HeldLock lock_;
+  const LockOwner* owner_ = nullptr;
+};
+
+/// For a waiter that no lock blocks. Returns false if it yields to an earlier one.
+bool wake_unless_yielding(EventContext& context, FileState& file, WaiterPosition position) {
+  ServerState& server = context.server;
+  LockWaiter& waiter = *position;
+  if (LockWaiter* earlier =
+          find_earlier_waiter(server, file, position, *waiter.client, get_request(file, waiter))) {
+    // Linux neither polls without a notification nor says when it stops waiting.
+    if (server.get_lease_time() >= earlier->priority_end) notify_waiter(server, file, *earlier);
+    return false;
+  }
+  if (waiter.parked_compound) {
+    // The waiter keeps the compound, and so its position, until the request has run again.
+    wake_compound(context, waiter.parked_compound);
+  } else if (!waiter.is_notified) {
+    notify_waiter(server, file, waiter);
+    waiter.is_notified = true;
+    waiter.expiry = waiter.priority_end;
+  }
+  return true;
+}
+
 /// Returns whether any waiter matched.
 bool erase_waiters(EventContext& context, FileState& file, auto matches) {
   const size_t previous_count = file.lock_waiters.size();
@@ -95,33 +162,39 @@ LockWaiter* find_earlier_waiter(const ServerState& server, FileState& file, Wait
   const Duration request_age =
       position == file.lock_waiters.end() ? Duration{} : now - position->start_lease_time;
   bool is_oldest = true;
+  BlockerCache blockers{file};
   for (auto earlier = file.lock_waiters.begin(); earlier != position; ++earlier) {
     if ((now >= earlier->priority_end && !earlier->awaits_probe) ||
         !conflicts_with(*earlier, client, request)) {
       continue;
     }
+    if (!blockers.is_blocked(*earlier)) return &*earlier;
     // The first conflicting waiter is the oldest, so it decides for the later ones too.
-    const HeldLock earlier_lock = get_request(file, *earlier).lock;
+    if (!std::exchange(is_oldest, false)) continue;
     const Duration age = now - earlier->start_lease_time;
-    const bool yields_to_blocked =
-        std::exchange(is_oldest, false) &&
-        earlier->yield_policy.get_remaining_yield(file.locks, earlier_lock, age, request.lock,
-                                                  request_age) > Duration{} &&
+    if (earlier->yield_policy.get_remaining_yield(file.locks, get_request(file, *earlier).lock, age,
+                                                  request.lock, request_age) > Duration{} &&
         (!file.locks.has_locks(request.lock.owner) ||
-         (age >= kStarvationThreshold && !is_blocking_a_waiter(file, client, request)));
-    if (yields_to_blocked || !file.locks.find_conflict(earlier_lock)) {
+         (age >= kStarvationThreshold && !is_blocking_a_waiter(file, client, request)))) {
       return &*earlier;
     }
+    if (request.lock.kind == LockKind::kShared && are_writers_blocked(file, request.lock.range))
+      break;
   }
   return nullptr;
 }
 
-bool has_unblocked_writer(const FileState& file, LockRange range, const Client* only_client) {
-  return std::ranges::any_of(file.lock_waiters, [&](const LockWaiter& waiter) {
+bool has_unblocked_writer(FileState& file, LockRange range) {
+  BlockerCache blockers{file};
+  const auto is_unblocked_writer = [&](const LockWaiter& waiter) {
     return waiter.kind == LockKind::kExclusive && waiter.range.overlaps(range) &&
-           (only_client == nullptr || waiter.client.get() == only_client) &&
-           !file.locks.find_conflict(get_request(file, waiter).lock);
-  });
+           !blockers.is_blocked(waiter);
+  };
+  const LockOwner* reader = find_remaining_reader(file, range);
+  if (reader == nullptr) return std::ranges::any_of(file.lock_waiters, is_unblocked_writer);
+  const auto positions = list_owner_waiters(file, *reader);
+  return std::any_of(positions.begin(), positions.end(),
+                     [&](WaiterPosition position) { return is_unblocked_writer(*position); });
 }
 
 bool wait_for_lock(Compound& compound, FileState& file, WaiterPosition position,
@@ -188,35 +261,35 @@ void remove_lock_waiters(EventContext& context, FileState& file, const Client& c
   }
 }
 
-void wake_lock_waiters(EventContext& context, FileState& file, LockRange range,
-                       const Client* only_client) {
-  ServerState& server = context.server;
+void wake_lock_waiters(EventContext& context, FileState& file, LockRange range) {
+  const LeaseTime now = context.server.get_lease_time();
+  BlockerCache blockers{file};
   for (auto position = file.lock_waiters.begin(); position != file.lock_waiters.end(); ++position) {
-    LockWaiter& waiter = *position;
-    if (!waiter.range.overlaps(range)) continue;
-    if (only_client != nullptr && waiter.client.get() != only_client) continue;
-    const LockRequest request = get_request(file, waiter);
-    if (file.locks.find_conflict(request.lock)) continue;
-    if (LockWaiter* earlier =
-            find_earlier_waiter(server, file, position, *waiter.client, request)) {
-      // Linux neither polls without a notification nor says when it stops waiting.
-      if (server.get_lease_time() >= earlier->priority_end) notify_waiter(server, file, *earlier);
-      continue;
-    }
-    if (waiter.parked_compound) {
-      // The waiter keeps the compound, and so its position, until the request has run again.
-      wake_compound(context, waiter.parked_compound);
-    } else if (!waiter.is_notified) {
-      notify_waiter(server, file, waiter);
-      waiter.is_notified = true;
-      waiter.expiry = waiter.priority_end;
-    }
+    if (!position->range.overlaps(range) || blockers.is_blocked(*position)) continue;
+    const bool has_priority =
+        wake_unless_yielding(context, file, position) || now < position->priority_end;
     // Every other waiter for part of the range must now yield to this waiter.
-    if (waiter.kind == LockKind::kExclusive && waiter.range.first <= range.first &&
-        waiter.range.last >= range.last) {
+    if (has_priority && position->kind == LockKind::kExclusive && position->range.contains(range)) {
       return;
     }
   }
+}
+
+void wake_owner_waiters(EventContext& context, FileState& file, LockRange range,
+                        const LockOwner& owner) {
+  BlockerCache blockers{file};
+  for (const auto position : list_owner_waiters(file, owner)) {
+    if (position->range.overlaps(range) && !blockers.is_blocked(*position)) {
+      wake_unless_yielding(context, file, position);
+    }
+  }
+}
+
+void wake_after_unlock(EventContext& context, FileState& file, LockRange range) {
+  if (file.lock_waiters.empty()) return;
+  const LockOwner* reader = find_remaining_reader(file, range);
+  reader != nullptr ? wake_owner_waiters(context, file, range, *reader)
+                    : wake_lock_waiters(context, file, range);
 }
 
 void check_lock_waiters(

@@ -32,9 +32,8 @@ WaiterPosition find_lock_waiter(FileState& file, const Client& client, const Loc
 LockWaiter* find_earlier_waiter(const ServerState& server, FileState& file, WaiterPosition position,
                                 const Client& client, const LockRequest& request);
 
-/// Whether a waiter for an exclusive lock overlaps `range` and conflicts with no held lock. Unless
-/// `only_client` is null, the caller knows that no other client has such a waiter.
-bool has_unblocked_writer(const FileState& file, LockRange range, const Client* only_client);
+/// Whether a waiter for an exclusive lock overlaps `range` and conflicts with no held lock.
+bool has_unblocked_writer(FileState& file, LockRange range);
 
 /// Queues the request, or refreshes its waiter at `position`. Returns whether the compound is
 /// parked.
@@ -47,10 +46,13 @@ void erase_lock_waiter(EventContext& context, FileState& file, WaiterPosition po
 void cancel_lock_waiter(EventContext& context, FileState& file, WaiterPosition position);
 void remove_lock_waiters(EventContext& context, FileState& file, const Client& client);
 
-/// Wakes or notifies the waiters that overlap `range` and can now be granted. Unless
-/// `only_client` is null, the caller knows that no other client has such a waiter.
-void wake_lock_waiters(EventContext& context, FileState& file, LockRange range,
-                       const Client* only_client = nullptr);
+/// Wakes or notifies the waiters that overlap `range` and can now be granted.
+void wake_lock_waiters(EventContext& context, FileState& file, LockRange range);
+/// The same for the waiters of one owner.
+void wake_owner_waiters(EventContext& context, FileState& file, LockRange range,
+                        const LockOwner& owner);
+/// The same after an unlock of `range`. It spares the search if a reader remains.
+void wake_after_unlock(EventContext& context, FileState& file, LockRange range);
 
 /// Removes abandoned waiters, and calls `drop_expired_blockers` for the request of each other one.
 void check_lock_waiters(

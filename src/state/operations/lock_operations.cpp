@@ -144,14 +144,6 @@ Status check_unlock_limit(const Compound& compound, const FileState& file, Owner
   return splits_range ? Status::kLockRange : Status::kOk;
 }
 
-/// A client with a lock on all of `range`, or null. That lock blocks every other client's waiter
-/// that a shared lock on `range` would block.
-const Client* find_remaining_reader(const FileState& file, LockRange range) {
-  const auto held = file.locks.find_conflict({kUnknownOwner, range, LockKind::kExclusive});
-  if (!held || held->range.first > range.first || held->range.last < range.last) return nullptr;
-  return file.lock_owners.at(held->owner).holder->client.get();
-}
-
 Status release_range(Compound& compound, const nfs::Stateid& stateid, LockRange range,
                      bool has_reply) {
   ServerState& server = compound.get_server();
@@ -170,9 +162,7 @@ Status release_range(Compound& compound, const nfs::Stateid& stateid, LockRange 
   server.lock_paces.record_unlock(compound.get_client().serial, state.lock->owner_name,
                                   compound.context->now);
   trim_bounds_after_release(server, *file, *state.holder);
-  if (!file->lock_waiters.empty()) {
-    wake_lock_waiters(*compound.context, *file, range, find_remaining_reader(*file, range));
-  }
+  wake_after_unlock(*compound.context, *file, range);
   return Status::kOk;
 }
 
@@ -240,9 +230,7 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
   const bool may_unblock = lock.kind == LockKind::kShared && !file->lock_waiters.empty();
   // The lock may be a downgrade, or block a writer to which other waiters have yielded.
   const bool may_unblock_others =
-      may_unblock &&
-      (file->locks.has_locks(lock.owner) ||
-       has_unblocked_writer(*file, lock.range, find_remaining_reader(*file, lock.range)));
+      may_unblock && (file->locks.has_locks(lock.owner) || has_unblocked_writer(*file, lock.range));
   apply_lock(compound, *file, {owner, lock}, args.is_reclaim);
   reply_stateid(compound, lock_state.version);
   if (file->stale_pages) record_lock_request(compound, *file, lock.owner, args.is_reclaim);
@@ -250,9 +238,11 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
   if (client.serial == file->first_lock_client_serial) file->first_lock_deadline = {};
   compound.add_statistic(&ServerStatistics::locks_granted);
   if (args.is_reclaim) compound.add_statistic(&ServerStatistics::locks_reclaimed);
-  if (may_unblock) {
+  if (may_unblock_others) {
+    wake_lock_waiters(*compound.context, *file, lock.range);
+  } else if (may_unblock) {
     // The owner's own waiters yield to fewer others once it has a lock.
-    wake_lock_waiters(*compound.context, *file, lock.range, may_unblock_others ? nullptr : &client);
+    wake_owner_waiters(*compound.context, *file, lock.range, file->lock_owners.at(lock.owner));
   }
   return Status::kOk;
 }

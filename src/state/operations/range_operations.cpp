@@ -52,7 +52,9 @@ Status execute_operation(Compound& compound, const nfs::ListChangesArgs& args) {
   if (file->find_holder(compound.get_client()) == nullptr) return Status::kBadStateid;
   RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
   nfs::ListChangesResult result{.change = metadata.change};
-  if (args.since_change == 0) {
+  // Only a delegation lets the client use its cache, so each poll for one is spared the search.
+  const bool has_delegation = file->delegations.has_delegation(compound.get_client());
+  if (args.since_change == 0 || (!has_delegation && args.since_change != metadata.change)) {
     result.ranges.push_back({0, LockRange::kLastOffset});
   } else if (args.since_change != metadata.change) {
     RANGEFS_ASSIGN_OR_RETURN(

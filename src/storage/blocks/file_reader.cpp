@@ -232,11 +232,21 @@ void FileReader::list_changed_blocks(BlockRange range, LogPosition since_positio
     }
     return true;
   };
-  if (since_position >= map_.tracked_position) {
-    walker_.visit_runs(range, since_position,
-                       [&](const BlockRun& run) { return add_blocks(run.range); });
-  } else if (range.get_count() > 0) {
-    add_blocks(range);
+  if (since_position < map_.tracked_position) {
+    if (range.get_count() > 0) add_blocks(range);
+    return;
+  }
+  constexpr size_t kExactRunCountPerRange = 16;
+  for (size_t run_count = 0; range.get_count() > 0;) {
+    uint64_t next_first = range.end;
+    walker_.visit_runs(range, since_position, [&](const BlockRun& run) {
+      if (!add_blocks(run.range)) return false;
+      if (++run_count / kExactRunCountPerRange <= max_count) return true;
+      BlockRange& last = ranges.back();
+      last.end = next_first = std::min(last.end + last.get_count(), range.end);
+      return false;
+    });
+    range.first = next_first;
   }
 }
 

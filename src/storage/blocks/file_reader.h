@@ -30,7 +30,8 @@ class FileReader {
   /// The end of the blocks at the start of `range` that are lost or below an unreadable node.
   uint64_t find_lost_end(BlockRange range);
   /// Appends to `ranges` the blocks of `range` that may have changed after `since_position`.
-  /// Beyond `max_count` ranges, the last one extends to the end of `range`.
+  /// Beyond `max_count` ranges, the last one extends to the end of `range`. The work is
+  /// proportional to `max_count`: after 16 blocks for each, a range may have twice its true length.
   void list_changed_blocks(BlockRange range, LogPosition since_position, size_t max_count,
                            std::vector<BlockRange>& ranges);
 
