@@ -173,5 +173,41 @@ TEST_F(UncommittedReadTest, AStaleFilehandleWaitsForTheRemoval) {
   EXPECT_EQ(reader_.get_reply(xid).status, Status::kStale);
 }
 
+TEST_F(UncommittedReadTest, ADeallocationPastTheEndWaitsForTheTruncation) {
+  reader_.minor_version = 2;
+  const Attributes attributes{.mask = {Attr::kSize}, .size = kRecordSize};
+  const std::string values = encode_attribute_values(attributes);
+  EXPECT_TRUE(is_read_delayed(SetAttrArgs{.attributes = {attributes.mask, values}},
+                              DeallocateArgs{.offset = kRecordSize, .length = kRecordSize}));
+}
+
+TEST_F(UncommittedReadTest, AccessWaitsForAChangeOfTheModeButNotForAnOverwrite) {
+  const Attributes attributes{.mask = {Attr::kMode}, .mode = 0600};
+  const std::string values = encode_attribute_values(attributes);
+  EXPECT_TRUE(is_read_delayed(SetAttrArgs{.attributes = {attributes.mask, values}}, AccessArgs{}));
+  EXPECT_FALSE(is_read_delayed(WriteArgs{.data = "n"}, AccessArgs{}));
+}
+
+TEST_F(UncommittedReadTest, LocksWaitForNoChangeOfTheFile) {
+  const OpenFile file = reader_.open_file("ledger", kShareBoth | kWantNoDelegation);
+  EXPECT_EQ(writer_.lock_record(file_, 0), Status::kOk);
+  is_disk_stalled = true;
+  writer_.send_request(put_file_, WriteArgs{.offset = kFileSize, .data = "n"});
+  EXPECT_EQ(reader_.lock_record(file, 0), Status::kDenied);
+  EXPECT_EQ(reader_.lock_record(file, 1), Status::kOk);
+  is_disk_stalled = false;
+}
+
+TEST_F(UncommittedReadTest, AnErrorWaitsForAChangeOfAnotherFile) {
+  const CreateArgs create{.type = FileKind::kDirectory, .name = "inbox"};
+  writer_.call_server(PutRootFhArgs{}, create);
+  is_disk_stalled = true;
+  writer_.send_request(PutRootFhArgs{}, LookupArgs{"inbox"}, create);
+  const uint32_t xid = reader_.send_request(PutRootFhArgs{}, RemoveArgs{"inbox"});
+  EXPECT_FALSE(reader_.has_reply(xid));
+  is_disk_stalled = false;
+  EXPECT_EQ(reader_.get_reply(xid).status, Status::kNotEmpty);
+}
+
 }  // namespace
 }  // namespace rangefs::nfs

@@ -1,4 +1,4 @@
-// SET_DEADLINE on the operations that add a name.
+// SET_DEADLINE on the operations that add a name, and after a pause of the server.
 
 #include "state/protocol_fixture.h"
 #include "wire/process_types.h"
@@ -33,6 +33,19 @@ TEST_F(WriteDeadlineTest, LinkPastItsDeadlineAddsNoName) {
   EXPECT_EQ(create_link(kPastDeadline), Status::kDelay);
   EXPECT_EQ(client.call_server(PutRootFhArgs{}, LookupArgs{"added"}).status, Status::kNoEnt);
   EXPECT_EQ(create_link(kFutureDeadline), Status::kOk);
+}
+
+TEST_F(WriteDeadlineTest, APauseAfterTheArrivalCountsTowardTheDeadline) {
+  options.read_clock = [this] { return now + std::chrono::seconds{2}; };
+  restart_server();
+  TestClient& client = add_client("client");
+  const OpenFile file = client.open_file("ledger", kShareBoth | kWantNoDelegation);
+  const auto write_with_timeout = [&](std::chrono::seconds timeout) {
+    const SetDeadlineArgs deadline{(now + timeout).time_since_epoch().count()};
+    return client.call_server(deadline, PutFhArgs{file.filehandle}, WriteArgs{.data = "n"}).status;
+  };
+  EXPECT_EQ(write_with_timeout(std::chrono::seconds{1}), Status::kDelay);
+  EXPECT_EQ(write_with_timeout(std::chrono::seconds{3}), Status::kOk);
 }
 
 }  // namespace

@@ -10,7 +10,8 @@ constexpr size_t kUnreservedSize = 8192;
 constexpr size_t kParkedMemoryDivisor = 2;
 
 bool try_reserve_within(Compound& compound, size_t reply_growth, size_t max_server_bytes) {
-  const size_t size = compound.request_size + compound.reply.get_size() + reply_growth;
+  const size_t size =
+      compound.remaining_operations.size() + compound.reply.get_size() + reply_growth;
   if (size <= std::max(kUnreservedSize, compound.reserved_bytes)) return true;
   ServerState& server = compound.get_server();
   Client& client = compound.get_client();

@@ -8,6 +8,20 @@
 #include "state/session/change_reports.h"
 
 namespace rangefs {
+namespace {
+
+/// Whether the locks that guard the change still hold. The mutexes of the change must be held: the
+/// thread may have been paused or blocked for any time since the operation began, and the next
+/// holder's requests wait only for those mutexes.
+Status check_guarding_locks(const Compound& compound) {
+  const Client& client = compound.get_client();
+  if (client.is_revoked || client.is_fenced) return Status::kExpired;
+  const bool is_late = compound.write_deadline != TimePoint::max() &&
+                       compound.get_server().options.read_clock() >= compound.write_deadline;
+  return is_late ? Status::kDelay : Status::kOk;
+}
+
+}  // namespace
 
 Status apply_mutation(Mutation& mutation) {
   Compound& compound = mutation.compound_;
@@ -18,6 +32,7 @@ Status apply_mutation(Mutation& mutation) {
   RANGEFS_RETURN_IF_ERROR(kernel_guard.check_change());
   RANGEFS_RETURN_IF_ERROR(mutation.wait_for_conflicts());
   RANGEFS_RETURN_IF_ERROR(wait_for_entry_leases(compound, mutation.list_changed_files()));
+  RANGEFS_RETURN_IF_ERROR(check_guarding_locks(compound));
 
   const MutationEffects effects = mutation.plan_effects();
   if (!effects.audit_events.empty() && server.observer.has_backlog()) return Status::kDelay;

@@ -8,6 +8,7 @@
 #include "state/linux_compat/kernel_client_guard.h"
 #include "state/model/file_waits.h"
 #include "state/model/filehandles.h"
+#include "state/operations/reply_dependencies.h"
 #include "state/operations/snapshot_operations.h"
 #include "state/session/change_reports.h"
 
@@ -26,16 +27,6 @@ bool is_reclaim(const nfs::WantDelegationArgs& args) {
   return args.claim.type == nfs::ClaimType::kPrevious;
 }
 
-/// A reply must not show an entry that a crash could undo: the repeated call that restores it would
-/// give it another filehandle.
-void require_durable_entries(Compound& compound, FileId directory_id) {
-  const StoreReader& store = compound.get_store();
-  const auto directory = store.get_metadata(directory_id);
-  if (directory && directory->change <= store.get_last_position()) {
-    compound.require_durable(directory->change);
-  }
-}
-
 template <typename Args>
 Status decode_and_execute(Compound& compound, XdrReader& reader, bool needs_file) {
   Args args;
@@ -48,13 +39,13 @@ Status decode_and_execute(Compound& compound, XdrReader& reader, bool needs_file
   }
   Status status =
       uses_file && !compound.has_full_access ? authorize_operation(compound, args) : Status::kOk;
-  const FileId directory_id =
-      needs_file && compound.current.type == FileType::kDirectory ? compound.current.file_id : 0;
+  const FileId file_id = compound.current.file_id;
+  const FileType type = compound.current.type;
   KernelClientGuard guard{compound};
   if (status == Status::kOk) status = guard.check_operation(args);
   if (status == Status::kOk) status = execute_operation(compound, args);
   if (is_reclaim(args)) status = guard.check_reclaim(Args::kOp, status);
-  if (directory_id != 0) require_durable_entries(compound, directory_id);
+  if (needs_file) require_durable_inputs(compound, Args::kOp, file_id, type, status);
   if (status != Status::kOk) record_if_refused(compound, Args::kOp, status, get_entry_name(args));
   if (status == Status::kOk && is_reclaim(args)) review_reclaimed_file(compound);
   if (status != Status::kOk && status != kSuspended && status != Status::kDelay &&
@@ -152,7 +143,10 @@ Status execute_next_operation(Compound& compound) {
   Status status = dispatch_operation(compound, op, reader);
   if (status == kSuspended) {
     reply.truncate(result_offset);
-    return status;
+    // A parked operation has its reservation. The wake-up of any other one may come too late.
+    if (compound.progress.was_parked || try_reserve_memory(compound)) return status;
+    status = Status::kDelay;
+    reply(op, status);
   }
   if (status == Status::kDQuot && revoke_orphan_holders(*compound.context)) status = Status::kDelay;
   status = KernelClientGuard{compound}.finish_operation(status);

@@ -85,10 +85,11 @@ Status execute_operation(Compound& compound, const nfs::AppendPartArgs& args) {
       file->holders.contains(file->appending_client_serial)) {
     return park_on_file(compound, *file, Status::kDelay, FileUse::kWrite, range);
   }
+  // In the grace period, the size can lack writes that have yet to be resent, whoever has a lock.
+  RANGEFS_RETURN_IF_ERROR(
+      wait_for_grace(compound, *file, FileUse::kRead, range, {GraceUse::Kind::kRead, range, true}));
   if (args.expected_size.value_or(metadata.size) != metadata.size) {
-    // In the grace period, the size can lack writes that have yet to be resent.
-    RANGEFS_RETURN_IF_ERROR(wait_for_grace_and_recall(compound, *file, FileUse::kRead, range,
-                                                      {GraceUse::Kind::kRead, range, true}));
+    RANGEFS_RETURN_IF_ERROR(wait_for_recall(compound, *file, FileUse::kRead, range));
     return Status::kNotSame;
   }
   set_append_offset(compound, metadata.size);

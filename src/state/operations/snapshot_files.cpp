@@ -218,6 +218,7 @@ NfsResult<const SnapshotRead*> read_snapshot_file(Compound& compound, AccessMask
     read->file = std::move(file);
     read->is_complete = read->file.location.position == 0 && !task;
     if (!read->is_complete) {
+      if (!try_reserve_memory(compound)) return Failure{Status::kDelay};
       compound.get_store().browse_snapshots(
           [read, task = std::move(task),
            wake = make_wake_callback(compound)](SnapshotBrowser& browser) {

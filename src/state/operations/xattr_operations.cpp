@@ -18,7 +18,7 @@ StoreResult<void> read_snapshot_xattrs(SnapshotRead& read) {
       .map([&](ExtendedAttributes values) { read.extended_attributes = std::move(values); });
 }
 
-/// The attributes of the current file. Like data, they are reported only once they are durable.
+/// The attributes of the current file.
 NfsResult<ExtendedAttributes> read_xattrs(Compound& compound, AccessMask required) {
   if (compound.current.snapshot) {
     RANGEFS_ASSIGN_OR_RETURN(read, read_snapshot_file(compound, required, read_snapshot_xattrs));
@@ -29,7 +29,6 @@ NfsResult<ExtendedAttributes> read_xattrs(Compound& compound, AccessMask require
   RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
   const Status status = Authorizer::check_access(compound.caller, get_security(metadata), required);
   if (status != Status::kOk) return Failure{status};
-  compound.require_durable(get_read_dependency(compound, *file, metadata.change));
   return convert_result(store.get_extended_attributes(file->id));
 }
 
