@@ -31,6 +31,10 @@ class NfsService final : private RecordHandler {
                      TimePoint now) override;
   void handle_disconnect(const std::shared_ptr<Connection>& connection) override;
   void advance_time(TimePoint now) override;
+  void record_delayed_request(Connection& connection) override {
+    server_.record_delayed_request(connection);
+  }
+  void record_handshake_backlog() override { server_.record_handshake_backlog(); }
   [[nodiscard]] bool may_reply() const override { return !may_reply_ || may_reply_(); }
 
   LogStore& store_;

@@ -1,6 +1,7 @@
 #include "server/connection_set.h"
 
 #include <absl/container/inlined_vector.h>
+#include <poll.h>
 #include <sys/eventfd.h>
 
 namespace rangefs {
@@ -29,6 +30,11 @@ std::span<const epoll_event> receive_events(const UniqueFd& epoll, std::span<epo
                                             int timeout_ms) {
   const int count = epoll_wait(epoll.get(), buffer.data(), buffer.size(), timeout_ms);
   return buffer.first(std::max(count, 0));
+}
+
+bool has_peer_closed(int socket) {
+  pollfd entry{.fd = socket, .events = POLLRDHUP};
+  return poll(&entry, 1, 0) > 0;
 }
 
 }  // namespace
@@ -138,7 +144,8 @@ void ConnectionSet::wake_up() { eventfd_write(wakeup_.get(), 1); }
 
 void ConnectionSet::wait_for_input(InputBuffers& buffers) {
   std::unique_lock lock(mutex_);
-  const bool may_wait = is_waiting_ = job_count_ == 0 && resumed_entries_.empty();
+  const bool may_wait = is_waiting_ =
+      job_count_ == 0 && resumed_entries_.empty() && queued_hello_ids_.empty();
   lock.unlock();
   std::array<epoll_event, kMaxEventCount> buffer;
   const auto events = receive_events(epoll_, buffer, may_wait ? -1 : 0);
@@ -182,8 +189,41 @@ bool ConnectionSet::handle_event(Entry& entry, uint32_t events, InputBuffers& bu
   if (!input_lock || entry.is_disconnected) return false;
   if ((events & EPOLLOUT) != 0 && take_blocked_write(entry)) entry.write_output();
   const bool is_readable = (events & EPOLLIN) != 0 && entry.is_input_watched;
-  finish_input(entry,
-               is_readable ? read_input(entry, buffers) : (events & (EPOLLHUP | EPOLLERR)) == 0);
+  const bool is_open = (events & (EPOLLHUP | EPOLLERR)) == 0;
+  if (entry.awaits_client_hello()) {
+    if (!is_open) {
+      disconnect_entry(entry);
+    } else if (is_readable) {
+      queue_hello(entry);
+    }
+    return true;
+  }
+  finish_input(entry, is_readable ? read_input(entry, buffers) : is_open);
+  return true;
+}
+
+// A signature can take milliseconds, so all other input precedes it.
+void ConnectionSet::queue_hello(Entry& entry) {
+  std::unique_lock lock(mutex_);
+  entry.is_input_watched = false;
+  update_events(entry);
+  queued_hello_ids_.insert(entry.get_id());
+  queued_hello_count_ = queued_hello_ids_.size();
+  lock.unlock();
+  wake_if_waiting();
+}
+
+bool ConnectionSet::answer_next_hello(InputBuffers& buffers) {
+  if (queued_hello_count_.load(std::memory_order_relaxed) == 0) return false;
+  std::unique_lock lock(mutex_);
+  if (queued_hello_ids_.empty()) return false;
+  const auto entry = entries_.at(queued_hello_ids_.extract(--queued_hello_ids_.end()).value());
+  queued_hello_count_ = queued_hello_ids_.size();
+  lock.unlock();
+  const std::lock_guard input_lock(entry->input_mutex);
+  if (entry->is_disconnected) return true;
+  finish_input(*entry, !has_peer_closed(entry->get_descriptor()) && read_input(*entry, buffers));
+  entry->write_queued_output();
   return true;
 }
 
@@ -195,7 +235,8 @@ void ConnectionSet::resume_input(Entry& entry) {
 
 bool ConnectionSet::read_input(Entry& entry, InputBuffers& buffers) {
   std::vector<char>& buffer = buffers.received;
-  const size_t size = entry.has_large_input ? buffer.size() : kReadSize;
+  const size_t size = entry.admit_input(entry.has_large_input ? buffer.size() : kReadSize);
+  if (size == 0) return true;
   // These loads overlap with the system call.
   for (const MemoryRegion region : entry.session_regions) prefetch_region(region);
   const ssize_t byte_count = recv(entry.get_descriptor(), buffer.data(), size, 0);
@@ -294,6 +335,8 @@ void ConnectionSet::disconnect_entry(Entry& entry) {
   entry.is_disconnected = true;
   const bool has_write_token = entry.is_write_blocked;
   entries_.erase(entry.get_id());
+  queued_hello_ids_.erase(entry.get_id());
+  queued_hello_count_ = queued_hello_ids_.size();
   --connection_count_;
   lock.unlock();
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, entry.get_descriptor(), nullptr);

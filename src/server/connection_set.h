@@ -5,6 +5,7 @@
 
 #include <array>
 #include <deque>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -40,6 +41,10 @@ class ConnectionSet final : public ConnectionScheduler {
   /// Runs the queued tasks, then the oldest `write_count` writes and all that were queued by
   /// `overdue_time`. Returns whether there were any.
   bool run_queued_jobs(size_t write_count = SIZE_MAX, TimePoint overdue_time = {});
+  /// Answers one queued TLS ClientHello, and returns whether there was one. It takes the newest,
+  /// because in a backlog the peers of the older ones give up before their handshakes end.
+  bool answer_next_hello(InputBuffers& buffers);
+  [[nodiscard]] size_t get_queued_hello_count() const { return queued_hello_count_; }
   /// Does the oldest queued write if the set has a backlog. Returns whether it did.
   bool write_from_backlog();
   [[nodiscard]] bool is_waiting() const { return is_waiting_.load(std::memory_order_relaxed); }
@@ -84,6 +89,7 @@ class ConnectionSet final : public ConnectionScheduler {
   bool handle_events(std::span<const epoll_event> events, InputBuffers& buffers);
   bool handle_event(Entry& entry, uint32_t events, InputBuffers& buffers);
   void resume_input(Entry& entry);
+  void queue_hello(Entry& entry);
   bool read_input(Entry& entry, InputBuffers& buffers);
   bool flush_final_output(Entry& entry);
   void finish_input(Entry& entry, bool is_open);
@@ -100,11 +106,13 @@ class ConnectionSet final : public ConnectionScheduler {
   alignas(64) std::mutex mutex_;
   std::atomic<size_t> connection_count_ = 0;
   std::atomic<size_t> job_count_ = 0;
+  std::atomic<size_t> queued_hello_count_ = 0;
   std::atomic<bool> is_waiting_ = false;
   absl::flat_hash_map<uint64_t, std::shared_ptr<Entry>> entries_;
   std::deque<QueuedWrite> write_queue_;
   std::deque<std::function<void()>> task_queue_;
   std::vector<std::shared_ptr<Entry>> resumed_entries_;
+  std::set<uint64_t> queued_hello_ids_;  ///< Their input is not watched.
 };
 
 }  // namespace rangefs

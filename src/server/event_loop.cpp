@@ -47,6 +47,7 @@ void EventLoop::run_loop(Group loops, size_t index) {
     const TimePoint input_end_time = BootClock::now();
     progress_time_.store(input_end_time, std::memory_order_relaxed);
     connections_->run_queued_jobs(kWriteBatchSize, input_end_time - kMaxWriteDelay);
+    connections_->answer_next_hello(buffers);
 
     const TimePoint now = BootClock::now();
     progress_time_.store(now, std::memory_order_relaxed);
@@ -82,7 +83,8 @@ void EventLoop::request_takeover(size_t stalled_index) {
 bool EventLoop::serve_if_stalled(TimePoint now, InputBuffers& buffers) {
   if (!is_stalled(now)) return false;
   const bool has_read = connections_->handle_ready_input(buffers);
-  if (connections_->run_queued_jobs() || has_read) return true;
+  const bool has_run_jobs = connections_->run_queued_jobs();
+  if (connections_->answer_next_hello(buffers) || has_run_jobs || has_read) return true;
   progress_time_.store(now, std::memory_order_relaxed);
   return false;
 }

@@ -7,6 +7,8 @@ namespace {
 
 /// An idle connection keeps output buffers up to this capacity.
 constexpr size_t kRetainedCapacity = 1024;
+/// A transfer of fewer bytes does not keep a connection from being stalled.
+constexpr size_t kMinProgressSize = 4096;
 
 void free_buffer(std::string& buffer) { std::string{}.swap(buffer); }
 
@@ -163,7 +165,10 @@ void SocketConnection::write_output(std::unique_lock<std::mutex>& lock) {
       close_connection();
       continue;
     }
-    if (byte_count > 0) sent_size_ += byte_count;
+    if (byte_count > 0) {
+      sent_size_ += byte_count;
+      sent_byte_count_.store(sent_byte_count_ + byte_count, std::memory_order_relaxed);
+    }
     const bool is_socket_full = static_cast<size_t>(byte_count) != output.size();
     if (is_socket_full && scheduler_.wait_until_writable(*this)) return;
   }
@@ -175,7 +180,24 @@ void SocketConnection::write_output(std::unique_lock<std::mutex>& lock) {
   }
 }
 
+size_t SocketConnection::admit_input(size_t max_size) {
+  if (!context_.is_buffer_memory_short()) return max_size;
+  // Renewals and other small requests never wait.
+  if (assembler_.get_buffered_size() <= kUnchargedSize) return std::min(max_size, kUnchargedSize);
+  is_input_paused_ = !context_.input_admission.try_admit(
+      input_ticket_, [this] { scheduler_.schedule_resume(*this); });
+  ticket_state_ = is_input_paused_ ? TicketState::kWaiting : TicketState::kRequested;
+  return is_input_paused_ ? 0 : max_size;
+}
+
+void SocketConnection::release_input_ticket() {
+  if (std::exchange(ticket_state_, TicketState::kUnused) != TicketState::kUnused) {
+    context_.input_admission.release_ticket(input_ticket_);
+  }
+}
+
 bool SocketConnection::handle_input(std::string_view input, std::string& plaintext, TimePoint now) {
+  received_byte_count_ += input.size();
   if (!tls_) return deliver_records(input, now);
   plaintext.clear();
   return decrypt_input(input, plaintext) && deliver_records(plaintext, now);
@@ -183,6 +205,7 @@ bool SocketConnection::handle_input(std::string_view input, std::string& plainte
 
 bool SocketConnection::resume_input(TimePoint now) {
   is_input_paused_ = false;
+  if (ticket_state_ == TicketState::kWaiting) ticket_state_ = TicketState::kRequested;
   if (is_admitted_) progress_time_ = now;
   if (const auto record = std::exchange(unadmitted_record_, nullptr)) deliver_record(*record, now);
   const std::string input = std::exchange(paused_input_, {});
@@ -191,7 +214,9 @@ bool SocketConnection::resume_input(TimePoint now) {
 
 bool SocketConnection::decrypt_input(std::string_view ciphertext, std::string& plaintext) {
   std::unique_lock lock(mutex_);
+  const size_t previous_output_size = output_.size();
   const auto result = tls_->session.decrypt(ciphertext, plaintext, output_);
+  tls_->has_answered_hello |= output_.size() > previous_output_size;
   if (!output_.empty()) schedule_write(lock);
   if (result) return true;
   if (result.error().error_number == ECONNRESET) return false;
@@ -217,6 +242,7 @@ bool SocketConnection::deliver_records(std::string_view input, TimePoint now) {
     if (outcome == RecordAssembler::Outcome::kTooLarge) {
       return report_drop(fmt::format("an RPC record exceeds {} bytes", kMaxRecordSize));
     }
+    release_input_ticket();
     if (!is_admitted_) {
       const bool had_tls = tls_ != nullptr;
       if (answer_before_admission(record)) {
@@ -353,8 +379,29 @@ bool SocketConnection::charge_buffers() {
   const auto growth = static_cast<int64_t>(size - std::exchange(charged_size_, size));
   const auto total_size = static_cast<size_t>(context_.statistics.buffered_bytes += growth);
   const size_t limit = context_.options.limits.max_buffered_bytes;
-  return growth < 0 || total_size <= limit ||
-         report_drop(fmt::format("max_buffered_mib={} is reached", limit >> 20));
+  if (growth < 0 || total_size <= limit) return true;
+  if (is_admitted_) context_.get_handler().record_delayed_request(*this);
+  return report_drop(fmt::format("max_buffered_mib={} is reached", limit >> 20));
+}
+
+void SocketConnection::check_progress(TimePoint now) {
+  const bool is_waiting = ticket_state_ == TicketState::kWaiting;
+  const bool has_received = received_byte_count_ >= kMinProgressSize;
+  if (is_waiting && !context_.is_buffer_memory_short()) {
+    release_input_ticket();
+    scheduler_.schedule_resume(*this);
+  }
+  if (!is_admitted_) return;
+  if (is_waiting || (has_received && assembler_.get_buffered_size() > 0)) {
+    context_.get_handler().record_delayed_request(*this);
+  }
+  const size_t sent_byte_count = sent_byte_count_.load(std::memory_order_relaxed);
+  if (is_waiting || has_received ||
+      sent_byte_count - progress_sent_byte_count_ >= kMinProgressSize) {
+    progress_time_ = now;
+    received_byte_count_ = 0;
+    progress_sent_byte_count_ = sent_byte_count;
+  }
 }
 
 bool SocketConnection::check_timeouts(TimePoint now) {
@@ -363,6 +410,7 @@ bool SocketConnection::check_timeouts(TimePoint now) {
   if (hold_start_time_ && now - *hold_start_time_ > limits.held_output_timeout) return false;
   if (awaiting_xid_) progress_time_ = now;
   lock.unlock();
+  check_progress(now);
   const Duration idle_time = now - progress_time_;
   if (!is_admitted_ && idle_time > limits.first_request_timeout) {
     return report_drop("no request was admitted in time");
@@ -373,13 +421,13 @@ bool SocketConnection::check_timeouts(TimePoint now) {
     if (is_admitted_) progress_time_ = now;
     return true;
   }
-  return idle_time <= limits.stall_timeout ||
-         static_cast<size_t>(context_.statistics.buffered_bytes) <= limits.max_buffered_bytes / 2 ||
+  return idle_time <= limits.stall_timeout || !context_.is_buffer_memory_short() ||
          report_drop(fmt::format("it is stalled with {} buffered bytes", charged_size_));
 }
 
 void SocketConnection::disconnect() {
   context_.statistics.buffered_bytes -= static_cast<int64_t>(std::exchange(charged_size_, 0));
+  release_input_ticket();
   context_.release_peer(peer_);
   context_.options.access->release_connection(*this);
   // Assignment from an empty string would keep the capacity.

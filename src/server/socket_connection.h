@@ -81,6 +81,11 @@ class SocketConnection : public Connection, public std::enable_shared_from_this<
 
   // For the reader. A result of false means that the caller must call `disconnect`.
 
+  /// How many bytes to read now, at most `max_size`. With 0, the input has paused until buffer
+  /// memory is available.
+  size_t admit_input(size_t max_size);
+  /// Whether the next input makes the server sign a TLS handshake.
+  [[nodiscard]] bool awaits_client_hello() const { return tls_ && !tls_->has_answered_hello; }
   /// Delivers the complete records. If the input pauses, the
   /// rest is kept, and the reader is later told to call `resume_input`.
   bool handle_input(std::string_view input, std::string& plaintext, TimePoint now);
@@ -97,6 +102,7 @@ class SocketConnection : public Connection, public std::enable_shared_from_this<
   struct TlsState {
     TlsSession session;
     std::string plaintext_output;
+    bool has_answered_hello = false;
   };
 
   bool deliver_records(std::string_view input, TimePoint now);
@@ -105,6 +111,9 @@ class SocketConnection : public Connection, public std::enable_shared_from_this<
   bool decrypt_input(std::string_view ciphertext, std::string& plaintext);
   bool answer_before_admission(std::string_view record);
   bool pause_input();
+  void release_input_ticket();
+  /// Reports a request that has not arrived only because of the server or the network.
+  void check_progress(TimePoint now);
   void schedule_write(std::unique_lock<std::mutex>& lock);
   void write_output(std::unique_lock<std::mutex>& lock);
   std::string_view take_output_locked();
@@ -127,6 +136,7 @@ class SocketConnection : public Connection, public std::enable_shared_from_this<
   std::string output_;
   std::unique_ptr<TlsState> tls_;
   std::atomic<size_t> output_size_ = 0;  ///< Includes `sending_`. May be read without the mutex.
+  std::atomic<size_t> sent_byte_count_ = 0;  ///< Only the holder of the write token changes it.
 
   // Used by the holder of the write token, which resizes `sending_` only under `mutex_`.
   std::string sending_;
@@ -141,7 +151,12 @@ class SocketConnection : public Connection, public std::enable_shared_from_this<
   std::string paused_input_;
   std::unique_ptr<std::string> unadmitted_record_;  ///< Precedes `paused_input_`.
   size_t charged_size_ = 0;
-  TimePoint progress_time_;  ///< Of the accept, then of the latest record or resumption.
+  InputAdmission::Ticket input_ticket_;
+  enum class TicketState : uint8_t { kUnused, kWaiting, kRequested } ticket_state_{};
+  /// Of the accept, then of the latest record, resumption or transfer.
+  TimePoint progress_time_;
+  size_t received_byte_count_ = 0;       ///< Since the latest transfer that counted as progress.
+  size_t progress_sent_byte_count_ = 0;  ///< `sent_byte_count_` at that time.
   SocketAddress peer_;
 };
 

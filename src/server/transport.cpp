@@ -127,6 +127,7 @@ void Transport::run_acceptor(const std::stop_token& stop_token) {
       // Any shared loop reads for all others. Without one, no client can connect or renew.
       if (!std::all_of(loops_.begin(), loops_.end() - 1,
                        [&](const auto& loop) { return loop->is_blocked(now); })) {
+        if (has_handshake_backlog()) handler.record_handshake_backlog();
         handler.advance_time(now);
       }
       next_tick_time = now + kTickInterval;
@@ -140,6 +141,12 @@ void Transport::run_acceptor(const std::stop_token& stop_token) {
       if (!accept_connections(entry.fd)) std::this_thread::sleep_for(timeout);
     }
   }
+}
+
+bool Transport::has_handshake_backlog() const {
+  return std::ranges::any_of(loops_, [](const auto& loop) {
+    return loop->get_connections().get_queued_hello_count() > 1;
+  });
 }
 
 void Transport::check_loops(size_t tick_count, TimePoint now) {

@@ -45,6 +45,7 @@ class Transport {
   NetResult<void> start_loops();
   void start_acceptor();
   void run_acceptor(const std::stop_token& stop_token);
+  [[nodiscard]] bool has_handshake_backlog() const;
   void check_loops(size_t tick_count, TimePoint now);
   ConnectionSet& select_set(const AcceptedSocket& accepted);
   bool accept_connections(int listener);

@@ -2,7 +2,14 @@
 
 #include <algorithm>
 
+#include "wire/rpc.h"
+
 namespace rangefs {
+
+TransportContext::TransportContext(TransportOptions transport_options, RecordHandler& handler)
+    : options(std::move(transport_options)),
+      input_admission(std::max<size_t>(options.limits.max_buffered_bytes / 4 / kMaxRecordSize, 1)),
+      handler_(&handler) {}
 
 MemberList TransportContext::list_members() const {
   // In this order, a member that serves never reports an epoch before its own.

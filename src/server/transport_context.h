@@ -6,6 +6,7 @@
 #include <string>
 
 #include "net/throttled_log.h"
+#include "server/input_admission.h"
 #include "server/transport_options.h"
 
 namespace rangefs {
@@ -15,13 +16,17 @@ class ConnectionSet;
 /// What the threads and connections of one transport share. Thread-safe.
 class TransportContext {
  public:
-  TransportContext(TransportOptions options, RecordHandler& handler)
-      : options(std::move(options)), handler_(&handler) {}
+  TransportContext(TransportOptions transport_options, RecordHandler& handler);
 
   [[nodiscard]] RecordHandler& get_handler() const { return *handler_; }
   void set_handler(RecordHandler& handler) { handler_ = &handler; }
   /// The result of kListMembersProcedure. Precondition: `options.list_members` is set.
   [[nodiscard]] MemberList list_members() const;
+
+  /// Whether more than half of `max_buffered_bytes` is in use.
+  [[nodiscard]] bool is_buffer_memory_short() const {
+    return static_cast<size_t>(statistics.buffered_bytes) > options.limits.max_buffered_bytes / 2;
+  }
 
   /// Counts a connection from `peer`. Returns false, and logs why, if it must be refused.
   bool admit_peer(const SocketAddress& peer);
@@ -33,6 +38,7 @@ class TransportContext {
   /// Some connection may wait for `RecordHandler::may_reply`. Set after its state has changed.
   std::atomic<bool> has_lease_waiters = false;
   ThrottledLog drop_log;
+  InputAdmission input_admission;
   // Constant once there is a connection.
   std::vector<ConnectionSet*> shared_sets;
   ConnectionSet* reserved_set = nullptr;  ///< For the server host's mount.

@@ -26,6 +26,8 @@ class RecordHandler {
                              TimePoint now) = 0;
   virtual void handle_disconnect(const std::shared_ptr<Connection>& connection) = 0;
   virtual void advance_time(TimePoint now) = 0;
+  virtual void record_delayed_request(Connection& /*connection*/) {}
+  virtual void record_handshake_backlog() {}
   /// While this is false, the transport does not answer NULL: a load balancer would take the reply
   /// for a healthy server.
   [[nodiscard]] virtual bool may_reply() const { return true; }
@@ -39,9 +41,11 @@ struct TransportLimits {
   /// Does not apply to loopback and Unix socket peers.
   size_t max_connections_per_host = 8'192;
   /// Bounds the sum of incomplete requests and unsent replies over all connections that hold more
-  /// than SocketConnection::kUnchargedSize. Above half of it, stalled connections are closed.
+  /// than SocketConnection::kUnchargedSize. Above half of it, stalled connections are closed, and
+  /// the large requests that fit a quarter of it are read while the others wait.
   size_t max_buffered_bytes = size_t{512} << 20;
-  /// A connection is stalled if it completes no request and drains no reply for this long.
+  /// A connection is stalled if it completes no request and transfers less than 4 KiB for this
+  /// long.
   Duration stall_timeout = std::chrono::seconds{2};
   /// From the accept to the first admitted request, including any TLS handshake.
   Duration first_request_timeout = std::chrono::seconds{30};

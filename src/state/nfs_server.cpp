@@ -87,13 +87,26 @@ void NfsServer::handle_disconnect(const std::shared_ptr<Connection>& connection)
   unbind_connection(*state_, *connection);
 }
 
+void NfsServer::record_delayed_request(Connection& connection) {
+  std::unique_lock connection_lock{connection.core_state.mutex};
+  const std::shared_ptr<Client> client = connection.core_state.latest_client.lock();
+  connection_lock.unlock();
+  if (!client) return;
+  const std::scoped_lock lock{client->mutex};
+  if (!client->is_fenced) extend_lease(*state_, *client);
+}
+
+void NfsServer::record_handshake_backlog() { state_->has_handshake_backlog = true; }
+
 void NfsServer::advance_time(TimePoint now) {
   const Duration gap = std::max(now - state_->last_tick_time, Duration{});
   state_->last_tick_time += gap;
   // A client that the server refuses to answer is not silent.
-  if (state_->may_reply()) {
-    state_->lease_time = state_->get_lease_time() + std::min(gap, kMaxTickGap);
+  const Duration step = state_->may_reply() ? std::min(gap, kMaxTickGap) : Duration{};
+  if (std::exchange(state_->has_handshake_backlog, false)) {
+    state_->handshake_delay = state_->handshake_delay.load() + step;
   }
+  state_->lease_time = state_->get_lease_time() + step;
   state_->upgrade_count = 0;
   EventContext context{*state_, now};
   for (const auto& action : state_->timers.take_due_actions(state_->get_lease_time())) {

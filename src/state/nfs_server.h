@@ -49,6 +49,12 @@ class NfsServer {
   void handle_disconnect(const std::shared_ptr<Connection>& connection);
   /// Advances lease time and runs the timers. Calls must not overlap.
   void advance_time(TimePoint now);
+  /// A request is arriving on `connection`, or the transport delays it for lack of memory. Its
+  /// client is then not silent.
+  void record_delayed_request(Connection& connection);
+  /// New connections wait for the server. Call it before `advance_time`, whose interval then does
+  /// not count as the silence of a client without a connection.
+  void record_handshake_backlog();
 
   /// Replaces the locations of the referrals. The directories on their paths, and on the
   /// `local_paths` of this server's volumes, cannot be renamed. `lost_paths` are those of other

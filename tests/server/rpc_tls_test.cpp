@@ -45,6 +45,25 @@ TEST_F(RpcTlsTest, ReportsTheIdentityAndCarriesLargeRecords) {
   EXPECT_TRUE(exchange_record(client, body) == body);
 }
 
+// The server would reject each hello with an alert, and count it as dropped.
+TEST_F(RpcTlsTest, ReadsNoHelloOfAPeerThatHasGivenUp) {
+  options_.thread_count = 1;
+  start_transport();
+  std::vector<Stream> clients;
+  while (clients.size() < 8) {
+    Stream& client = clients.emplace_back(connect_client());
+    exchange_record(client, encode_call(kNullProcedure, AuthFlavor::kTls));
+  }
+  Stream blocker = connect_client();
+  ASSERT_TRUE(blocker.write_all(make_record("block"), get_deadline()));
+  ASSERT_TRUE(wait_until([&] { return record_count_ == 1; }));
+  for (Stream& client : clients) ASSERT_TRUE(client.write_all("not a hello", get_deadline()));
+  clients.clear();
+  unblocked_.release();
+  EXPECT_TRUE(wait_until([&] { return get_statistics().connections == 1; }));
+  EXPECT_EQ(get_statistics().dropped_connections, 0);
+}
+
 TEST_F(RpcTlsTest, ResumesAPausedConnection) {
   start_transport();
   Stream client = connect_client();

@@ -100,12 +100,14 @@ class TransportFixture : public testing::Test, public RecordHandler {
     connections_.erase(connection);
   }
   void advance_time(TimePoint) override { ++tick_count_; }
+  void record_delayed_request(Connection&) override { ++delayed_request_count_; }
 
   TemporaryDirectory directory_;
   TransportOptions options_;
   std::unique_ptr<Transport> transport_;
   std::atomic<size_t> record_count_ = 0;
   std::atomic<size_t> tick_count_ = 0;
+  std::atomic<size_t> delayed_request_count_ = 0;
   std::counting_semaphore<> unblocked_{0};
 
  private:

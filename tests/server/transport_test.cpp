@@ -1,3 +1,5 @@
+#include <latch>
+
 #include "server/transport_fixture.h"
 
 namespace rangefs {
@@ -136,6 +138,50 @@ TEST_F(TransportTest, BoundsTheMemoryOfIncompleteRecordsAndShedsStalledConnectio
   EXPECT_TRUE(wait_until([&] { return get_statistics().dropped_connections >= 36; }));
   EXPECT_TRUE(wait_until([&] { return get_statistics().buffered_bytes <= 4 << 20; }));
   EXPECT_EQ(exchange_record(bystander, "after"), "after");
+}
+
+TEST_F(TransportTest, LargeRequestsWaitForMemoryWhileSmallOnesPass) {
+  options_.limits.max_buffered_bytes = 8 << 20;
+  options_.limits.stall_timeout = std::chrono::hours{1};
+  start_transport();
+  const std::string record = make_record(std::string(1 << 20, 'w'));
+  const std::string_view last_byte = std::string_view{record}.substr(record.size() - 1);
+  std::latch may_finish{1};
+  std::vector<std::jthread> writers;
+  for (int index = 0; index < 16; ++index) {
+    writers.emplace_back([&] {
+      Stream client = connect_client();
+      EXPECT_EQ(exchange_record(client, "admitted"), "admitted");
+      EXPECT_TRUE(client.write_all({record.data(), record.size() - 1}, get_deadline()));
+      may_finish.wait();
+      EXPECT_TRUE(client.write_all(last_byte, get_deadline()));
+      EXPECT_EQ(read_record(client).value_or("").size(), 1 << 20);
+    });
+  }
+  // More reports than the arrivals alone can cause.
+  EXPECT_TRUE(wait_until([&] { return delayed_request_count_ > 2 * writers.size(); }));
+  Stream bystander = connect_client();
+  EXPECT_EQ(exchange_record(bystander, "renewal"), "renewal");
+  may_finish.count_down();
+  writers.clear();
+  EXPECT_EQ(get_statistics().dropped_connections, 0);
+}
+
+TEST_F(TransportTest, ARequestWhoseBytesKeepArrivingIsNotStalled) {
+  options_.limits.max_buffered_bytes = 1536 << 10;
+  start_transport();
+  Stream client = connect_client();
+  ASSERT_EQ(exchange_record(client, "admitted"), "admitted");
+  const std::string record = make_record(std::string(1 << 20, 'w'));
+  std::string_view rest = record;
+  // Over half of the limit, and then the rest in twice the stall timeout.
+  for (size_t size = 800 << 10; !rest.empty(); size = 6 << 10) {
+    ASSERT_TRUE(client.write_all(rest.substr(0, size), get_deadline()));
+    rest.remove_prefix(std::min(size, rest.size()));
+    std::this_thread::sleep_for(options_.limits.stall_timeout / 20);
+  }
+  EXPECT_EQ(read_record(client).value_or("").size(), 1 << 20);
+  EXPECT_GT(delayed_request_count_, 0);
 }
 
 TEST_F(TransportTest, RefusesConnectionsPastTheLimitUntilOneCloses) {

@@ -97,6 +97,8 @@ void TestClient::replace_connection() {
   for (SlotUse& slot : slots_) slot.xid = 0;
 }
 
+std::shared_ptr<Connection> TestClient::get_connection() const { return connection_; }
+
 bool TestClient::is_denied(uint32_t xid) {
   if (!has_reply(xid)) return false;
   XdrReader reader{connection_->replies.at(xid)};

@@ -56,6 +56,7 @@ class TestClient {
   /// EXCHANGE_ID and CREATE_SESSION on a new connection.
   void establish_session(uint32_t slot_count = 16);
   void replace_connection();
+  [[nodiscard]] std::shared_ptr<Connection> get_connection() const;
   void complete_reclaims();
   void set_next_xid(uint32_t xid) { last_xid_ = xid - 1; }
 

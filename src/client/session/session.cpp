@@ -274,6 +274,23 @@ void Session::retransmit_call(Slot& slot) {
   context_.effects.send_record(std::as_bytes(std::span{slot.call.finish_call()}));
 }
 
+void Session::retransmit_calls() {
+  const auto is_write = [](const Slot& slot) {
+    return slot.request && slot.request->priority == Priority::kStorage;
+  };
+  const bool has_other_call = std::ranges::any_of(
+      slots_, [&](const Slot& slot) { return slot.request && !is_write(slot); });
+  for (Slot& slot : slots_) {
+    if (slot.request && !is_write(slot)) retransmit_call(slot);
+  }
+  if (!has_other_call && slots_.get_storage_count() > 0 && may_send(Priority::kRecovery)) {
+    send_request(std::make_shared<Probe>(*this));
+  }
+  for (Slot& slot : slots_) {
+    if (is_write(slot)) retransmit_call(slot);
+  }
+}
+
 std::shared_ptr<Request> Session::release_slot(uint32_t slot_index) {
   context_.timers.cancel_timer(slots_[slot_index].resend_timer);
   return slots_.release_slot(slot_index);

@@ -207,6 +207,8 @@ class Session {
   [[nodiscard]] bool may_send(Priority priority) const;
   void send_request(std::shared_ptr<Request> request);
   void retransmit_call(Slot& slot);
+  /// For a new connection. A renewal and all other calls precede the writes.
+  void retransmit_calls();
   void handle_slot_reply(uint32_t slot_index, nfs::Status status, Reply& reply);
   void handle_sequence_error(uint32_t slot_index, nfs::Status status);
   std::shared_ptr<Request> release_slot(uint32_t slot_index);

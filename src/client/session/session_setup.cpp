@@ -168,7 +168,10 @@ void Session::send_setup_call(const Args& args, void (Session::*handler)(Reply&)
 
 void Session::handle_setup_reply(Status status, Reply& reply) {
   const auto handler = std::exchange(setup_handler_, nullptr);
-  if (reply.get_reader().get_remaining().empty()) return retry_setup(status);
+  if (reply.get_reader().get_remaining().empty()) {
+    // The separate calls may succeed where the RPC layer has refused RESUME_SESSION.
+    return handler == &Session::handle_resume_reply ? start_setup() : retry_setup(status);
+  }
   (this->*handler)(reply);
 }
 
@@ -257,9 +260,7 @@ void Session::handle_bind_reply(Reply& reply) {
   }
   if (phase_ == Phase::kBound) return;
   phase_ = Phase::kBound;
-  for (Slot& slot : slots_) {
-    if (slot.request) retransmit_call(slot);
-  }
+  retransmit_calls();
   if (!needs_reclaim_) enter_ready_state();
 }
 

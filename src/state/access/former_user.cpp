@@ -48,6 +48,7 @@ bool is_claim_of_former_user(const Compound& compound, XdrReader reader) {
   const Principal principal = compound.get_principal();
   const std::scoped_lock lock{server.registry_mutex};
   switch (op) {
+    case Op::kResumeSession:  // Its arguments begin with those of EXCHANGE_ID.
     case Op::kExchangeId: {
       nfs::ExchangeIdArgs args;
       return reader(args) && is_own_owner(server, principal, args.owner, *compound.connection);

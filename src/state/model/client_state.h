@@ -196,9 +196,10 @@ struct Client {
   /// By process ID: the CB_REVOKE_PROCESS callbacks that the client has not answered.
   std::set<uint32_t> unconfirmed_revocations;
   std::weak_ptr<Connection> request_connection;  ///< The newest on which it has used a session.
-  LeaseTime contact_time{};      ///< When the last message that renewed the lease arrived.
-  LeaseTime renewal_time{};      ///< `contact_time`, or the time of a later reply.
-  LeaseTime min_lease_expiry{};  ///< The lease from before a restart may be the longer one.
+  LeaseTime contact_time{};            ///< When the last message that renewed the lease arrived.
+  LeaseTime renewal_time{};            ///< `contact_time`, or the time of a later reply.
+  Duration renewal_handshake_delay{};  ///< `ServerState::handshake_delay` at `renewal_time`.
+  LeaseTime min_lease_expiry{};        ///< The lease from before a restart may be the longer one.
   size_t executing_count = 0;
   std::vector<std::shared_ptr<Session>> sessions;
   std::list<std::shared_ptr<Callback>> callback_queue;

@@ -116,6 +116,9 @@ struct ServerState {
   /// start.
   std::atomic<bool> is_in_server_wide_grace = false;
   TimePoint last_tick_time;
+  /// The part of `lease_time` in which new connections have waited for the server.
+  std::atomic<Duration> handshake_delay{};
+  bool has_handshake_backlog = false;  ///< Since `last_tick_time`.
 
   alignas(64) std::atomic<uint32_t> next_callback_xid = 1;
   std::atomic<uint64_t> next_record_id = 1;

@@ -33,6 +33,10 @@ bool is_group_primary(const ServerState& server) {
 
 void expire_absent_clients(EventContext& context) {
   ServerState& server = context.server;
+  if (const LeaseTime end = server.grace_end + server.handshake_delay.load();
+      server.get_lease_time() < end) {
+    return server.timers.add_timer(end, expire_absent_clients);
+  }
   bool has_postponed_client = false;
   revoke_absent_clients(context, RevocationReason::kMissedGrace,
                         [&](const ClientName& name, const Principal& principal) {
@@ -68,7 +72,8 @@ void fence_if_reclaiming(ServerState& server, const std::shared_ptr<Client>& cli
     deadline += kMaxTickGap;
     record_reclaim_progress(server, *client);
   }
-  if (now >= deadline || (now >= server.grace_end && has_stopped_reclaiming(server, *client))) {
+  if (now >= deadline + server.handshake_delay.load() ||
+      (now >= server.grace_end && has_stopped_reclaiming(server, *client))) {
     return fence_client(server, client);
   }
   server.timers.add_timer(now + kMaxTickGap, client,

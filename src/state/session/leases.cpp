@@ -58,10 +58,17 @@ void check_lease(EventContext& context, const std::shared_ptr<Client>& client) {
   start_lease_timer(server, client, std::max(check_time, now + kTickInterval));
 }
 
-/// A client whose requests wait for a busy server is not silent. `client.mutex` must be held.
-bool may_have_unread_renewal(const Client& client) {
+/// A client whose requests or handshakes wait for a busy server is not silent. `client.mutex` must
+/// be held.
+bool may_have_unread_renewal(const ServerState& server, const Client& client) {
+  if (client.is_fenced) return false;
+  const Duration handshake_delay = server.handshake_delay.load() - client.renewal_handshake_delay;
+  if (client.own_connection_count == 0 &&
+      server.get_lease_time() < client.lease_expiry.load() + handshake_delay) {
+    return true;
+  }
   const auto connection = client.request_connection.lock();
-  return !client.is_fenced && connection && connection->has_unread_input();
+  return connection && connection->has_unread_input();
 }
 
 /// `client.mutex` must be held.
@@ -85,6 +92,7 @@ void renew_lease(ServerState& server, Client& client) {
 void extend_lease(ServerState& server, Client& client) {
   // Lease time lags real time, but the next tick advances it by at most kMaxTickGap.
   client.renewal_time = server.get_lease_time();
+  client.renewal_handshake_delay = server.handshake_delay;
   const LeaseTime expiry = client.renewal_time + server.options.lease + kMaxTickGap;
   client.lease_expiry.store(std::max(expiry, client.min_lease_expiry), std::memory_order_relaxed);
 }
@@ -96,7 +104,8 @@ bool revoke_if_expired(EventContext& context, const std::shared_ptr<Client>& cli
   if (!client->is_revoked && has_expired()) {
     const std::scoped_lock lock{client->mutex};
     // RFC 8881 section 8.3: a lease does not expire while a request that renewed it executes.
-    if (has_expired() && client->executing_count == 0 && !may_have_unread_renewal(*client) &&
+    if (has_expired() && client->executing_count == 0 &&
+        !may_have_unread_renewal(context.server, *client) &&
         context.server.handlers.prepare_revocation(context.server, *client)) {
       mark_revoked(context, client, get_expiry_reason(*client));
     }

@@ -1,0 +1,80 @@
+// The time for which the transport delays a client is not that client's silence.
+
+#include "state/protocol_fixture.h"
+
+namespace rangefs::nfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr uint32_t kUndelegated = kShareBoth | kWantNoDelegation;
+
+class OverloadTest : public ProtocolTest {
+ protected:
+  OverloadTest() { EXPECT_EQ(holder_.lock_record(held_, 0), Status::kOk); }
+
+  void advance_time_in_backlog(Duration duration) {
+    for (const TimePoint end = now + duration; now < end;) {
+      server->record_handshake_backlog();
+      advance_time(NfsServer::kTickInterval);
+    }
+  }
+  bool is_lock_free() {
+    TestClient& other = add_client("other" + std::to_string(now.time_since_epoch().count()));
+    return other.lock_record(other.open_file("ledger", kUndelegated), 0) == Status::kOk;
+  }
+
+  TestClient& holder_ = add_client("holder");
+  const OpenFile held_ = holder_.open_file("ledger", kUndelegated);
+};
+
+TEST_F(OverloadTest, ADelayedRequestExtendsTheLease) {
+  advance_time(kLease - 1s);
+  server->record_delayed_request(*holder_.get_connection());
+  advance_time(kLease - 1s);
+  EXPECT_FALSE(is_lock_free());
+  advance_time(2s);
+  EXPECT_TRUE(is_lock_free());
+}
+
+TEST_F(OverloadTest, ADelayedRequestDoesNotPostponeARevocationByTheAdministrator) {
+  ASSERT_TRUE(server->revoke_client(holder_.client_id));
+  advance_time(kLease - 1s);
+  server->record_delayed_request(*holder_.get_connection());
+  advance_time(2s);
+  EXPECT_TRUE(is_lock_free());
+}
+
+TEST_F(OverloadTest, AHandshakeBacklogExtendsTheLeaseOfADisconnectedClient) {
+  server->handle_disconnect(holder_.get_connection());
+  advance_time_in_backlog(2 * kLease);
+  advance_time(kLease - 1s);
+  EXPECT_FALSE(is_lock_free());
+  advance_time(2s);
+  EXPECT_TRUE(is_lock_free());
+}
+
+TEST_F(OverloadTest, AHandshakeBacklogDoesNotExtendTheLeaseOfAConnectedClient) {
+  advance_time_in_backlog(kLease + 1s);
+  EXPECT_TRUE(is_lock_free());
+}
+
+TEST_F(OverloadTest, AHandshakeBacklogExtendsTheGracePeriod) {
+  restart_server();
+  advance_time_in_backlog(3 * kLease);
+  advance_time(kLease - 1s);
+  holder_.establish_session();
+  advance_time(100ms);
+  const OpenFile file = holder_.get_opened_file(holder_.send_reclaim(held_));
+  EXPECT_EQ(holder_.lock_record(file, 0, LockType::kWrite, /*is_reclaim=*/true), Status::kOk);
+}
+
+TEST_F(OverloadTest, TheGracePeriodEndsOneLeaseAfterTheBacklog) {
+  restart_server();
+  advance_time_in_backlog(kLease);
+  advance_time(kLease + 1s);
+  EXPECT_TRUE(is_lock_free());
+}
+
+}  // namespace
+}  // namespace rangefs::nfs
