@@ -25,6 +25,8 @@ class StoreReader {
   [[nodiscard]] virtual std::array<uint8_t, 16> get_store_id() const = 0;
   /// The wall-clock time that the store uses for timestamps.
   [[nodiscard]] virtual Timestamp get_current_time() const = 0;
+  /// Of the last creation or deletion of a named snapshot, or of the start or promotion if later.
+  [[nodiscard]] virtual Timestamp get_snapshot_change_time() const = 0;
   [[nodiscard]] virtual SpaceUsage get_space_usage() const = 0;
   /// The same, within the tightest quota of the file's trees and of the user.
   [[nodiscard]] virtual SpaceUsage get_usable_space(FileId file_id, uint32_t uid) = 0;

@@ -8,6 +8,7 @@
 #include "state/access/authorization.h"
 #include "state/model/filehandles.h"
 #include "state/operations/attributes.h"
+#include "storage/schema/tables.h"
 
 namespace rangefs {
 namespace {
@@ -132,10 +133,24 @@ Status check_current_file(Compound& compound, const FileMetadata& file, AccessMa
   return Authorizer::check_access(compound.caller, get_security(file), required);
 }
 
-/// Whether the caller can reach one of the current links of the file, unless it has none.
+/// Whether the caller had the access when the file was deleted. Release 0.5.0 did not record that.
+Status check_deleted_file(Compound& compound, FileId file_id, AccessMask required) {
+  const RecoveryStore& store = compound.get_server().store;
+  const auto file = store.find_row<DeletedFileRow>({file_id});
+  if (!file) return Status::kOk;
+  const auto path = store.find_row<DeletionPathRow>({file->path_id});
+  if (!path) return Status::kStale;  // The last snapshot that had the file is gone.
+  RANGEFS_RETURN_IF_ERROR(require_read_access(compound, path->text + "/" + file->name));
+  for (const FileSecurity& directory : path->restrictions) {
+    RANGEFS_RETURN_IF_ERROR(Authorizer::check_access(compound.caller, directory, kMaySearch));
+  }
+  return Authorizer::check_access(compound.caller, file->security, required);
+}
+
+/// Whether the caller can reach one of the current links of the file, or could reach its last.
 Status check_moved_file(Compound& compound, FileId file_id, AccessMask required) {
   const auto file = compound.get_store().get_metadata(file_id);
-  if (!file || file->link_count == 0) return Status::kOk;
+  if (!file || file->link_count == 0) return check_deleted_file(compound, file_id, required);
   RANGEFS_RETURN_IF_ERROR(check_current_file(compound, *file, required));
   const auto check_link = [&](const std::string& text) -> Status {
     RANGEFS_RETURN_IF_ERROR(require_read_access(compound, text));
@@ -270,6 +285,7 @@ nfs::Attributes get_snapshot_attributes(const Compound& compound, const Snapshot
     metadata.link_count = 1;  // The number of subdirectories is unknown.
     // A rename of any ancestor can change its entries.
     metadata.change = compound.get_store().get_last_position();
+    metadata.modify_time = metadata.change_time = compound.get_store().get_snapshot_change_time();
   }
   nfs::Attributes attributes = get_attributes(compound, metadata, mask);
   attributes.fileid = attributes.mounted_on_fileid = make_file_id(file);

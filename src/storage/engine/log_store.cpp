@@ -117,9 +117,14 @@ IoResult<> LogStoreImpl::recover() {
   reader_ = std::make_unique<DataReader>(state_.files, *applied_, pipeline_->get_repairer());
   snapshot_index_ = std::make_unique<SnapshotIndex>(state_, *applied_, *pipeline_);
   usage_scanner_ = std::make_unique<UsageScanner>(*log_, state_, accounting_, *applied_, *reader_);
+  deletion_records_ = std::make_unique<DeletionRecords>(*log_, state_, *applied_);
+  mark_snapshots_changed(Lock{*log_});
   RANGEFS_RETURN_IF_ERROR(pipeline_->start());
   usage_scanner_->charge_all_files();
-  if (options_.has_threads) usage_scanner_->start_thread();
+  if (options_.has_threads) {
+    usage_scanner_->start_thread();
+    deletion_records_->start_thread();
+  }
   if (options_.role == StoreRole::kStandalone) {
     record_epoch_id();
     convert_legacy_records();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/engine/deletion_records.h"
 #include "storage/engine/snapshot_index.h"
 #include "storage/engine/usage_scanner.h"
 #include "storage/extension_row.h"
@@ -51,6 +52,11 @@ class LogStoreImpl final : public LogStore {
   StoreResult<std::vector<DataExtent>> list_changed_ranges(FileId file_id, uint64_t since_change,
                                                            size_t max_count) override;
   [[nodiscard]] SpaceUsage get_space_usage() const override;
+
+  [[nodiscard]] Timestamp get_snapshot_change_time() const override {
+    const Lock lock{*log_};
+    return snapshot_change_time_;
+  }
 
   // record_calls.cpp
   bool convert_legacy_records() override;
@@ -168,6 +174,7 @@ class LogStoreImpl final : public LogStore {
   void end_reservation(WriteTicket ticket) override { pipeline_->end_reservation(ticket); }
   void stop() override {
     usage_scanner_->request_stop();
+    deletion_records_->request_stop();
     pipeline_->stop();
     snapshot_tasks_.stop();
   }
@@ -175,10 +182,12 @@ class LogStoreImpl final : public LogStore {
   bool run_task(StoreTask task) override {
     return pipeline_->run_task(task) ||
            (task == StoreTask::kPrefetch && snapshot_tasks_.run_task()) ||
-           (task == StoreTask::kCheckpoint && usage_scanner_->run_step());
+           (task == StoreTask::kCheckpoint &&
+            (usage_scanner_->run_step() || deletion_records_->run_step()));
   }
   IoResult<> promote(uint64_t epoch) override {
     usage_scanner_->charge_all_files();
+    mark_snapshots_changed(Lock{*log_});
     return log_->promote(epoch);
   }
   void set_replicated_position(LogPosition position) override {
@@ -242,7 +251,9 @@ class LogStoreImpl final : public LogStore {
   /// The file, if one of its names can be removed.
   [[nodiscard]] StoreResult<FileMetadata> check_removable(FileId file_id) const;
   /// Encodes the loss of one name of `file`, and adjusts the link count of `directory`.
-  void unlink_file(const Lock& lock, Timestamp now, FileMetadata file, FileMetadata& directory);
+  void unlink_file(const Lock& lock, Timestamp now, FileMetadata file, FileMetadata& directory,
+                   std::string_view name);
+  void mark_snapshots_changed(const Lock& /*lock*/) { snapshot_change_time_ = get_current_time(); }
 
   // extension_mutations.cpp
   /// The encoded ExtensionRow of `updated`, which is empty if it needs none. No value if it stays.
@@ -265,6 +276,8 @@ class LogStoreImpl final : public LogStore {
   LogWriter* log_ = nullptr;  ///< The pipeline's.
   std::unique_ptr<DataReader> reader_;
   std::unique_ptr<UsageScanner> usage_scanner_;
+  std::unique_ptr<DeletionRecords> deletion_records_;
+  Timestamp snapshot_change_time_;  ///< Guarded by the log's lock.
   std::unique_ptr<SnapshotIndex> snapshot_index_;
   TaskQueue snapshot_tasks_;
 };

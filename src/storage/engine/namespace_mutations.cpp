@@ -52,7 +52,10 @@ StoreResult<FileMetadata> LogStoreImpl::check_removable(FileId file_id) const {
 }
 
 void LogStoreImpl::unlink_file(const Lock& lock, Timestamp now, FileMetadata file,
-                               FileMetadata& directory) {
+                               FileMetadata& directory, std::string_view name) {
+  if (is_directory(file) || file.link_count == 1) {
+    deletion_records_->encode_deletion(file, directory, name, operations_);
+  }
   if (is_directory(file)) --directory.link_count;
   --file.link_count;
   if (is_directory(file) || (file.link_count == 0 && file.type != FileType::kRegular)) {
@@ -165,7 +168,7 @@ StoreResult<LogPosition> LogStoreImpl::remove_entry(FileId directory_id, std::st
   FileMetadata directory = *get_metadata(directory_id);
   mark_modified(lock, now, directory);
   operations_.erase_row(make_file_key(directory_id, link->cookie));
-  unlink_file(lock, now, *file, directory);
+  unlink_file(lock, now, *file, directory, name);
   operations_.put_metadata(directory);
   return commit_operations(lock, call);
 }
@@ -230,7 +233,7 @@ StoreResult<LogPosition> LogStoreImpl::rename_entry(
   operations_.put_value(make_file_key(target_directory_id, cookie),
                         EntryRow{file->file_id, target_name});
   operations_.erase_row(make_file_key(source_directory_id, source_link->cookie));
-  if (replaced_file) unlink_file(lock, now, *replaced_file, target_directory);
+  if (replaced_file) unlink_file(lock, now, *replaced_file, target_directory, target_name);
   operations_.put_metadata(*file);
   operations_.put_metadata(source_directory);
   if (!is_same_directory) operations_.put_metadata(target_directory);

@@ -24,6 +24,7 @@ StoreResult<NamedSnapshot> LogStoreImpl::create_named_snapshot(std::string_view 
   operations_.put_value(make_snapshot_key(snapshot.position),
                         SnapshotRow{name, snapshot.create_time});
   commit_operations(lock);
+  mark_snapshots_changed(lock);
   return snapshot;
 }
 
@@ -44,6 +45,7 @@ StoreResult<LogPosition> LogStoreImpl::delete_named_snapshot(std::string_view na
     operations_.erase_row(retention_key);
   }
   operations_.erase_row(make_snapshot_key(snapshot->position));
+  mark_snapshots_changed(lock);
   return commit_operations(lock);
 }
 

@@ -22,11 +22,14 @@ bool apply_setting(StoreState& state, const Operation& operation, LogPosition po
 
 bool apply_snapshot_row(StoreState& state, const Operation& operation) {
   const LogPosition position = operation.key.id;
+  ++state.snapshot_change_count;
   state.snapshots.erase(position);
+  state.snapshot_end_file_ids.erase(position);
   if (operation.kind != OperationKind::kPutRow) return true;
   SnapshotRow row;
   if (!decode_value(operation.bytes, row)) return false;
   state.snapshots[position] = {position, std::string{row.name}, row.create_time};
+  state.snapshot_end_file_ids[position] = state.next_file_id;
   return true;
 }
 

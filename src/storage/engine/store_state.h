@@ -28,6 +28,9 @@ struct StoreState {
   std::optional<UncountedFilesRow> uncounted_files;  ///< Decoded from `records`.
   QuotaTable quotas{files};
   absl::btree_map<LogPosition, NamedSnapshot> snapshots;
+  /// For each of those, an ID above that of each of its files. It ascends with the position.
+  absl::btree_map<LogPosition, FileId> snapshot_end_file_ids;
+  uint64_t snapshot_change_count = 0;
 };
 
 }  // namespace rangefs

@@ -313,6 +313,25 @@ struct RetentionClockRow {
   int64_t served_seconds = 0;
 };
 
+/// The directory from which files were deleted, as it was then. The key is a hash of the fields.
+struct DeletionPathRow {
+  static constexpr MetadataTable kTable{100};
+
+  LogPosition snapshot_position = 0;       ///< Of the newest named snapshot at that time.
+  std::string text;                        ///< Empty for the root.
+  std::vector<FileSecurity> restrictions;  ///< Of its directories that not everyone could search.
+};
+
+/// A file that a named snapshot has, as it was when it lost its last name. The key is the file ID.
+struct DeletedFileRow {
+  static constexpr MetadataTable kTable{101};
+
+  LogPosition snapshot_position = 0;  ///< As in its DeletionPathRow.
+  uint64_t path_id = 0;
+  std::string name;
+  FileSecurity security;
+};
+
 // Only a store that version 0.3.0 served has the next three. See state/recovery/wildcard_records.h.
 
 /// The key is a record ID.
@@ -345,7 +364,7 @@ using RecordRows =
                DowngradeRow, ChangingClientRow, PendingChangeRow, AuditEventRow, WitnessRow,
                VisitorRow, ReservedFileRow, SparseFileRow, AllocationChunkRow, UncountedFilesRow,
                TreeQuotaRow, UserQuotaRow, SnapshotScheduleRow, WildcardRow, CoveredFileRow,
-               UndelegatedFileRow, LeasedDirectoriesRow, SnapshotRetentionRow, RetentionClockRow,
-               PeerVolumeRow>;
+               DeletionPathRow, DeletedFileRow, UndelegatedFileRow, LeasedDirectoriesRow,
+               SnapshotRetentionRow, RetentionClockRow, PeerVolumeRow>;
 
 }  // namespace rangefs
