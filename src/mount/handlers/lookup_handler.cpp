@@ -5,6 +5,7 @@
 #include "base/snapshot_directory.h"
 #include "mount/fuse/kernel_channel.h"
 #include "mount/process/call_arguments.h"
+#include "mount/process/system_call.h"
 
 namespace rangefs::mount {
 namespace {
@@ -34,7 +35,6 @@ void hide_link_count(const Inode& inode, const client::Attributes& attributes,
 
 bool LookupHandler::is_search_checked(const Inode& directory, const client::Credentials& caller) {
   return directory.is_searchable_by_all ||
-         (!may_be_squashed(caller) && !directory.acls.may_have_used_outdated_copy(caller.uid)) ||
          directory_cache_.has_search_permission(directory, caller);
 }
 
@@ -60,6 +60,7 @@ fuse_entry_param LookupHandler::make_entry(fuse_ino_t parent, std::string_view n
     services_.link_removals.record_entry(parent, name, inode.node_id);
   }
   if (inode.directory_id) inodes_.set_location(inode, parent, name);
+  inodes_.get_inode(parent).has_reported_entry = true;
   return {.ino = inode.node_id, .attr = make_stat_with_kernel_size(inode, node.attributes)};
 }
 
@@ -68,7 +69,7 @@ void LookupHandler::look_up_name(fuse_req_t request, fuse_ino_t parent, const ch
   if (const auto cached = directory_cache_.find_entry(directory, name);
       cached && (directory.is_searchable_by_all ||
                  is_search_checked(directory, credentials_.get_credentials(request)))) {
-    return reply_entry(request, parent, name, *cached);
+    return reply_found_entry(request, directory, name, *cached);
   }
   Lookup lookup{.directory = directory.shared_from_this(),
                 .name = name,
@@ -154,8 +155,11 @@ void LookupHandler::send_lookup_as_open(const std::shared_ptr<Lookup>& lookup,
        .caller = lookup->caller,
        .is_speculative = true,
        .expected_file = open_predictor_.get_last_file(lookup->directory->node_id, lookup->name)},
-      [=, this, open_token = coherence_.begin_open()](const client::Result<client::File>& file) {
+      [=, this, open_token = coherence_.begin_open(),
+       ticket = directory_cache_.get_ticket(*lookup->directory)](
+          const client::Result<client::File>& file) {
         if (file) {
+          directory_cache_.record_searcher(*lookup->directory, *lookup->caller, ticket);
           open_predictor_.get_last_file(lookup->directory->node_id, lookup->name) =
               file->get_node().handle;
           open_predictor_.record_lookup(lookup->thread,
@@ -196,7 +200,8 @@ void LookupHandler::send_lookup(const std::shared_ptr<Lookup>& lookup) {
     directory_cache_.look_up_entry(*lookup->directory, lookup->name, lookup->caller, handle_entry);
   };
   const Inode& directory = *lookup->directory;
-  if (!is_search_checked(directory, *lookup->caller)) return handle_listed_entry(std::nullopt);
+  if (!is_search_checked(directory, *lookup->caller) && !has_passed_search_check(*lookup))
+    return handle_listed_entry(std::nullopt);
   services_.temporary_files.look_up_entry(
       directory, lookup->name, lookup->caller,
       [=, this, &directory](std::optional<client::Node> node) {
@@ -210,12 +215,8 @@ void LookupHandler::send_lookup(const std::shared_ptr<Lookup>& lookup) {
 bool LookupHandler::has_passed_search_check(const Lookup& lookup) {
   // Below `.snapshot`, the server also checks the current permissions, and the kernel does not.
   if ((*lookup.directory->directory_id & kSnapshotFileIdFlag) != 0) return false;
-  // The kernel does not know the rules of a server of another kind, and the mount does not know the
-  // groups of a caller that /proc hides.
-  if (!directory_cache_.has_leases(*lookup.directory) || lookup.thread.process_id == 0)
-    return false;
-  if (lookup.directory->acls.may_have_used_outdated_copy(lookup.caller->uid)) return false;
-  return !may_be_squashed(*lookup.caller) ||
+  // A server of another kind can deny the search of a directory whose mode allows it to all.
+  return directory_cache_.has_leases(*lookup.directory) &&
          lookup.directory->search_checks.has_passed_check(lookup.thread.thread_id);
 }
 
@@ -226,36 +227,16 @@ void LookupHandler::confirm_known_entry(const std::shared_ptr<Lookup>& lookup,
   directory_cache_.get_attributes(
       *lookup->directory, lookup->caller,
       [=, this](const client::Result<DirectoryCache::CachedAttributes>& directory) {
-        if (!directory) return finish_lookup(*lookup, tl::make_unexpected(denial));
-        const auto finish = [=, this](const client::Result<DirectoryCache::Entry>& found) {
-          if (!found && client::get_errno(found.error()) == EACCES)
-            return confirm_used_name(lookup, denial, get_security(directory->attributes));
-          const bool is_known = found && inodes_.find_inode(found->node.handle);
-          finish_lookup(*lookup, is_known ? found : tl::make_unexpected(denial));
-        };
-        if (const auto cached = directory_cache_.find_entry(*lookup->directory, lookup->name))
-          return finish(*cached);
-        const client::Credentials owner{.uid = directory->attributes.uid,
-                                        .gid = directory->attributes.gid,
-                                        .process_id = lookup->caller->process_id};
-        directory_cache_.look_up_entry(*lookup->directory, lookup->name, owner, finish);
+        // A client rule can deny each search that the permissions allow.
+        if (!directory || is_searchable_by_all(get_security(directory->attributes)))
+          return finish_lookup(*lookup, tl::make_unexpected(denial));
+        const fuse_ino_t parent = lookup->directory->node_id;
+        if (const auto known = inodes_.find_directory(parent, lookup->name))
+          return confirm_any_file(lookup, denial, {known->handle});
+        confirm_any_file(lookup, denial, inodes_.find_handles([&](const Inode& inode) {
+          return wal_indexes_.has_name(inode, parent, lookup->name);
+        }));
       });
-}
-
-void LookupHandler::confirm_used_name(const std::shared_ptr<Lookup>& lookup,
-                                      const client::Error& denial,
-                                      const FileSecurity& permissions) {
-  // A client rule, such as `map_to_user`, can deny each search that the kernel allows.
-  if (is_searchable_by_all(permissions) || lookup->directory->search_checks.has_used_permissions(
-                                               lookup->thread.thread_id, permissions)) {
-    return finish_lookup(*lookup, tl::make_unexpected(denial));
-  }
-  const fuse_ino_t parent = lookup->directory->node_id;
-  if (const auto directory = inodes_.find_directory(parent, lookup->name))
-    return confirm_any_file(lookup, denial, {directory->handle});
-  confirm_any_file(lookup, denial, inodes_.find_handles([&](const Inode& inode) {
-    return wal_indexes_.has_name(inode, parent, lookup->name);
-  }));
 }
 
 void LookupHandler::confirm_any_file(const std::shared_ptr<Lookup>& lookup,
@@ -274,10 +255,102 @@ void LookupHandler::confirm_any_file(const std::shared_ptr<Lookup>& lookup,
 void LookupHandler::finish_lookup(const Lookup& lookup,
                                   const client::Result<DirectoryCache::Entry>& found,
                                   std::string link_target) {
+  const bool is_file = found && found->node.attributes.type == client::FileType::kRegular;
+  const auto file = is_file ? inodes_.find_inode(found->node.handle) : nullptr;
+  if (!file || !file->kernel_permissions.record_lookup(found->node.attributes))
+    return reply_lookup(lookup, found, std::move(link_target));
+  // The kernel discards this reply if another thread takes an older one first, and it checks a
+  // file's owner without a GETATTR.
+  const auto reply = [=, this] {
+    client_.call_after({}, [=, this] { reply_lookup(lookup, found, {}); });
+  };
+  kernel_cache_.submit_locked_task(
+      scheduler_, get_size_queue_id(file->node_id, lookup.ticket.serial_number), *file,
+      [=, this] { return kernel_cache_.refresh_permissions(*file); },
+      [reply](bool /*is_refreshed*/) { reply(); }, reply);
+}
+
+void LookupHandler::reply_lookup(const Lookup& lookup,
+                                 const client::Result<DirectoryCache::Entry>& found,
+                                 std::string link_target) {
   if (!interrupts_.finish_request(lookup.ticket)) return;
-  if (!found) return reply_entry_error(lookup.ticket.request, found.error());
-  reply_entry(lookup.ticket.request, lookup.directory->node_id, lookup.name, *found,
-              std::move(link_target));
+  // A removed directory was empty, but not one of a deleted snapshot.
+  const bool is_in_snapshot = (*lookup.directory->directory_id & kSnapshotFileIdFlag) != 0;
+  if (!found)
+    return (is_in_snapshot ? reply_error : reply_entry_error)(lookup.ticket.request, found.error());
+  reply_found_entry(lookup.ticket.request, *lookup.directory, lookup.name, *found,
+                    std::move(link_target));
+}
+
+void LookupHandler::reply_found_entry(fuse_req_t request, Inode& directory, const std::string& name,
+                                      const DirectoryCache::Entry& found, std::string link_target) {
+  const pid_t thread_id = fuse_req_ctx(request)->pid;
+  const auto previous = last_lookups_.find_other_entry(thread_id, directory, name, found.node);
+  if (previous && is_renaming(thread_id))
+    return reply_rename_entry(request, directory, name, found, *previous);
+  last_lookups_.record_lookup(thread_id, directory, name, found.node);
+  // The call can be a rename. Its repetition finds no source, and other calls do not notice theirs.
+  if (previous && found.node.attributes.type != client::FileType::kDirectory &&
+      found.node.attributes.link_count == 1 &&
+      read_system_call(thread_id).number == SystemCall::kUnknown &&
+      restarted_calls_.may_restart_at({thread_id, directory.node_id, name})) {
+    return static_cast<void>(fuse_reply_err(request, ESTALE));
+  }
+  if (found.node.attributes.type == client::FileType::kDirectory &&
+      inodes_.is_move_blocked(found.node.handle, directory.node_id) && !is_renaming(thread_id)) {
+    return reply_blocked_move(request, {thread_id, directory.node_id, name}, found);
+  }
+  reply_entry(request, directory.node_id, name, found, std::move(link_target));
+}
+
+void LookupHandler::reply_blocked_move(fuse_req_t request, const RestartedCallTable::Call& call,
+                                       const DirectoryCache::Entry& found) {
+  const pid_t process_id = credentials_.get_thread(request).process_id;
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+  const auto reply = [=, this](bool is_last_attempt) {
+    if (!interrupts_.finish_request(ticket)) return;
+    is_last_attempt ? reply_disposable_entry(request, call, found.node)
+                    : reply_entry(request, call.directory, call.existing_name, found);
+  };
+  scheduler_.submit_task(
+      get_memory_queue_id(process_id),
+      [call] { return is_changing_entry(call.thread_id, call.existing_name); },
+      [=, this](bool is_changed) { client_.call_after({}, [=] { reply(is_changed); }); });
+}
+
+// If the target is reported as absent, the kernel sends the RENAME, and the server decides.
+void LookupHandler::reply_rename_entry(fuse_req_t request, Inode& directory,
+                                       const std::string& name, const DirectoryCache::Entry& found,
+                                       const LastLookupTable::Entry& source) {
+  const Thread thread = credentials_.get_thread(request);
+  const client::Caller caller = credentials_.get_credentials(request);
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+  const auto reply = [=, this, parent = directory.shared_from_this()](bool is_moved_source) {
+    if (!interrupts_.finish_request(ticket)) return;
+    // The kernel repeats this LOOKUP if it had an entry, so the source stays the latest one.
+    if (is_moved_source) return reply_entry(request, parent->node_id, name, {});
+    last_lookups_.record_lookup(thread.thread_id, *parent, name, found.node);
+    reply_entry(request, parent->node_id, name, found);
+  };
+  const auto check_source = [=, this](bool is_target) {
+    const std::shared_ptr<Inode> source_directory = source.directory.lock();
+    const client::Attributes& attributes = found.node.attributes;
+    if (!is_target || !source_directory || attributes.link_count == 1 ||
+        attributes.type == client::FileType::kDirectory) {
+      return reply(is_target);
+    }
+    directory_cache_.look_up_entry(*source_directory, source.name, caller,
+                                   [=](const client::Result<DirectoryCache::Entry>& entry) {
+                                     reply(!entry || entry->node.handle != found.node.handle);
+                                   });
+  };
+  client_.call_after(kLinkInspectionTimeout, [reply] { reply(false); });
+  scheduler_.submit_task(
+      get_memory_queue_id(thread.process_id),
+      [=, number = directory.inode_number] {
+        return is_rename_target(thread.thread_id, number, name);
+      },
+      [=, this](bool is_target) { client_.call_after({}, [=] { check_source(is_target); }); });
 }
 
 bool LookupHandler::needs_restart(const RestartedCallTable::Call& call, fuse_ino_t node_id) {
@@ -366,12 +439,17 @@ bool LookupHandler::try_reply_disposable_target(fuse_req_t request,
   if (!restarted_calls_.is_moved_target(call)) return false;
   const auto known = inodes_.find_directory(call.directory, call.existing_name);
   if ((known && !known->is_disposable) || !is_renaming(call.thread_id)) return false;
+  reply_disposable_entry(request, call, directory);
+  return true;
+}
+
+void LookupHandler::reply_disposable_entry(fuse_req_t request, const RestartedCallTable::Call& call,
+                                           const client::Node& directory) {
   Inode& inode = inodes_.add_disposable_reference(directory);
   inodes_.set_location(inode, call.directory, call.existing_name);
   const fuse_entry_param entry{.ino = inode.node_id,
                                .attr = make_stat(inode, directory.attributes)};
   fuse_reply_entry(request, &entry);
-  return true;
 }
 
 void LookupHandler::defer_entry(fuse_req_t request, fuse_ino_t parent, const std::string& name,
@@ -468,9 +546,10 @@ void LookupHandler::reply_entry(fuse_req_t request, fuse_ino_t parent, std::stri
   if (node.handle.bytes.empty()) {
     // The restarted call ends with ENOENT, unless this can be the target of a rename.
     if (restarted_calls_.has_call(call) && !is_renaming(thread_id)) {
-      restarted_calls_.remove_call(thread_id);
+      restarted_calls_.record_lookup(call, /*is_absent=*/true);
     }
   } else {
+    restarted_calls_.record_lookup(call, /*is_absent=*/false);
     entry = make_entry(parent, name, node);
     Inode& inode = inodes_.get_inode(entry.ino);
     if (may_restart && !inode.directory_id && needs_restart(call, entry.ino)) {

@@ -25,6 +25,10 @@ constexpr int kMaxAttemptCount = 100;
 /// A refresh that takes longer may wait for a group that is down. A write-back then costs it an
 /// attempt, instead of delaying an unlock in another group.
 constexpr std::chrono::seconds kMaxRefreshWait{1};
+/// Without a wait for the root directory's lock, the mount answers all of that path at once.
+constexpr std::chrono::milliseconds kDirectoryLookupTimeout{250};
+/// Bounds the kernel's entries for one file.
+constexpr int kReportNameCount = 64;
 /// No OpenHandle has this address.
 constexpr uint64_t kOwnFileHandle = 0;
 
@@ -51,6 +55,11 @@ struct stat make_discarded_status(const Inode& inode) {
 
 bool read_cached_status(const std::string& path, struct statx& status) {
   return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &status) == 0;
+}
+
+bool has_permissions(const struct statx& cached, const client::Attributes& attributes) {
+  return (cached.stx_mode & ALLPERMS) == attributes.mode && cached.stx_uid == attributes.uid &&
+         cached.stx_gid == attributes.gid;
 }
 
 }  // namespace
@@ -136,6 +145,69 @@ bool FuseKernelCache::write_back_pages(const Inode& inode) {
   });
 }
 
+// These two use names of their own: the first lookup of a name blocks all others of that name.
+std::optional<uint64_t> FuseKernelCache::read_cached_size(const Inode& inode) {
+  struct statx cached {};
+  const bool has_size = call_with_path(inode, /*sets_size=*/false, [&](const std::string& path) {
+    {
+      const std::lock_guard lock(mutex_);
+      attempt_by_thread_id_[gettid()].opened_inode = &inode;
+    }
+    return read_cached_status(path + "-cached", cached);
+  });
+  return has_size ? std::optional<uint64_t>{cached.stx_size} : std::nullopt;
+}
+
+bool FuseKernelCache::report_size(const Inode& inode) {
+  return call_with_path(inode, /*sets_size=*/true, [](const std::string& path) {
+    struct statx cached {};
+    return read_cached_status(fmt::format("{}-{}", path, gettid() % kReportNameCount), cached);
+  });
+}
+
+bool FuseKernelCache::refresh_permissions(Inode& inode) {
+  return call_with_path(inode, /*sets_size=*/false, [&](const std::string& path) {
+    for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {
+      struct statx cached {};
+      if (!read_cached_status(path + "-permissions", cached)) return false;
+      const client::Attributes reported = find_attempt(gettid())->reported;
+      if (!has_permissions(cached, reported)) continue;
+      inode.kernel_permissions.confirm_report(reported);
+      return true;
+    }
+    return false;
+  });
+}
+
+void FuseKernelCache::submit_locked_task(Scheduler& scheduler, QueueId queue_id, const Inode& inode,
+                                         std::function<bool()> task,
+                                         std::function<void(bool)> callback,
+                                         const std::function<void()>& on_blocked) {
+  const auto has_ended = std::make_shared<std::atomic<bool>>();
+  watch_attempts(inode.handle, has_ended, on_blocked);
+  scheduler.submit_task(queue_id, std::move(task),
+                        [has_ended, callback = std::move(callback)](bool result) {
+                          if (!has_ended->exchange(true)) callback(result);
+                        });
+}
+
+void FuseKernelCache::watch_attempts(const client::Handle& file,
+                                     const std::shared_ptr<std::atomic<bool>>& has_ended,
+                                     const std::function<void()>& on_blocked) {
+  client_.call_after(kDirectoryLookupTimeout, [=, this] {
+    if (*has_ended) return;
+    const TimePoint deadline = BootClock::now() - kDirectoryLookupTimeout;
+    std::unique_lock lock(mutex_);
+    const bool is_blocked = std::ranges::any_of(attempt_by_thread_id_, [&](const auto& entry) {
+      const Attempt& attempt = entry.second;
+      return attempt.start_time && *attempt.start_time <= deadline && attempt.handle == file;
+    });
+    lock.unlock();
+    if (!is_blocked) return watch_attempts(file, has_ended, on_blocked);
+    if (!has_ended->exchange(true)) on_blocked();
+  });
+}
+
 bool FuseKernelCache::try_answer_open(fuse_req_t request) {
   if (!find_attempt(fuse_req_ctx(request)->pid)) return false;
   const fuse_file_info info{.direct_io = 1, .keep_cache = 1, .noflush = 1, .fh = kOwnFileHandle};
@@ -194,13 +266,14 @@ bool FuseKernelCache::look_up_file(Inode& inode, const std::string& path, bool* 
     // The next use of a file that is gone reports that.
     if (!read_cached_status(path, cached)) return find_attempt(gettid())->is_file_gone;
     const client::Attributes reported = find_attempt(gettid())->reported;
-    if (cached.stx_size == reported.size && (cached.stx_mode & ALLPERMS) == reported.mode &&
-        cached.stx_uid == reported.uid && cached.stx_gid == reported.gid &&
+    if (cached.stx_size == reported.size && has_permissions(cached, reported) &&
         (cached.stx_nlink > 0 || reported.link_count == 0)) {
       inode.kernel_permissions.confirm_report(reported);
       return true;
     }
-    if (is_deferred != nullptr && inode.kernel_size.is_resizing()) {
+    const bool is_last = attempt_count + 1 == kMaxAttemptCount;
+    if (is_deferred != nullptr &&
+        (inode.kernel_size.is_resizing() || (is_last && inode.kernel_size.may_be_resizing()))) {
       *is_deferred = true;
       return false;
     }
@@ -224,6 +297,10 @@ bool FuseKernelCache::try_answer_lookup(fuse_req_t request, fuse_ino_t parent) {
                                  .entry_timeout = kDirectoryTimeoutSeconds};
     fuse_reply_entry(request, &entry);
     return true;
+  }
+  {
+    const std::lock_guard lock(mutex_);
+    attempt_by_thread_id_[thread_id].start_time.reset();
   }
   const client::Handle handle = attempt->handle;
   if (const Inode* inode = attempt->opened_inode) {

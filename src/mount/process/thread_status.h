@@ -70,6 +70,8 @@ struct OpenCall {
 [[nodiscard]] bool is_truncating(pid_t thread_id);
 /// Like `is_linking`, but also true if this process may not trace the thread.
 [[nodiscard]] bool may_be_linking(pid_t thread_id);
+/// The same for the getxattr and listxattr calls.
+[[nodiscard]] bool may_read_extended_attributes(pid_t thread_id);
 /// Like `is_renaming`, for a rename, link or unlink call.
 [[nodiscard]] bool is_changing_name(pid_t thread_id);
 
@@ -83,9 +85,10 @@ struct OpenCall {
 /// Can wait for a page fault of that process.
 [[nodiscard]] std::optional<std::vector<ino_t>> list_shared_mappings(pid_t thread_id);
 
-/// False if the thread has neither a descriptor nor a mapping of a file with one of
-/// `inode_numbers`.
-[[nodiscard]] bool may_use_file(pid_t thread_id, const std::set<ino_t>& inode_numbers);
+/// Those of `inode_numbers` of which the thread has a descriptor or a mapping; all if /proc hides
+/// any.
+[[nodiscard]] std::set<ino_t> find_used_files(pid_t thread_id,
+                                              const std::set<ino_t>& inode_numbers);
 
 /// Makes the kernel request the size of the file with `inode_number`, through a descriptor or a
 /// mapping of the thread. Returns true once the kernel has taken it, and false if neither is

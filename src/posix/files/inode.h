@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -23,6 +24,10 @@
 #include "rangefs/client.h"
 
 namespace rangefs::posix {
+
+/// Identifies a file at the server, which can have several inodes.
+using FileKey = std::pair<uint32_t, std::string>;
+inline FileKey make_file_key(const client::Handle& file) { return {file.group_index, file.bytes}; }
 
 /// Some of the opens of one file. Thread-safe.
 class OpenFileList {
@@ -52,9 +57,10 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::atomic<bool> has_alias = false;
   /// Only one system call has this node ID, so the kernel may mark it as dead although it exists.
   bool is_disposable = false;
-  /// By the mode and ACL that the kernel was last given. The kernel lets root search any directory,
-  /// but only the server knows whether root is squashed.
+  /// By the newest mode and ACL that the kernel was given.
   std::atomic<bool> is_searchable_by_all = false;
+  /// Of a directory: the kernel can have an entry in it, which a denied LOOKUP would drop.
+  std::atomic<bool> has_reported_entry = false;
   SearchCheckTable search_checks;
   /// The number of entries that have reported several links, and its value from before the latest
   /// refresh under which the file had one. If they differ, the kernel's link count can be 0.
@@ -62,6 +68,9 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::atomic<uint64_t> refreshed_link_report_count = 0;
   LastAttributes last_attributes;
   KernelFileSize kernel_size;
+  /// While the size is being set: since when that call can have been waiting for other mounts to
+  /// take its change. `TimePoint::max()` if it changes nothing that they cache.
+  std::atomic<TimePoint> resize_start_time = TimePoint::max();
   /// Held by the KernelCache during a refresh, and while it opens the file for a write-back. That
   /// open makes the kernel discard the attributes in flight.
   mutable std::timed_mutex refresh_mutex;
@@ -111,10 +120,11 @@ class MappedInodeList {
   /// Sets `Inode::is_mapped`.
   void set_mapped(Inode& inode, bool is_mapped);
   [[nodiscard]] std::vector<std::shared_ptr<Inode>> list_inodes();
+  [[nodiscard]] std::vector<std::shared_ptr<Inode>> find_inodes(const client::Handle& file);
 
  private:
   std::mutex mutex_;
-  std::vector<std::shared_ptr<Inode>> inodes_;
+  std::multimap<FileKey, std::shared_ptr<Inode>> inodes_;
 };
 
 }  // namespace rangefs::posix
