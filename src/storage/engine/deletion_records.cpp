@@ -31,7 +31,7 @@ void DeletionRecords::encode_deletion(const FileMetadata& file, const FileMetada
   DeletionPathRow path{.snapshot_position = state_.snapshots.rbegin()->first};
   for (FileMetadata ancestor = directory;;
        ancestor = state_.files.get_metadata(ancestor.parent_id).value()) {
-    const FileSecurity security = get_security(ancestor);
+    const StoredSecurity security{get_security(ancestor)};
     if (!is_searchable_by_all(security) && std::ranges::count(path.restrictions, security) == 0) {
       path.restrictions.push_back(security);
     }
@@ -44,7 +44,7 @@ void DeletionRecords::encode_deletion(const FileMetadata& file, const FileMetada
   std::string encoded = encode_value(path);
   // Too deep for one mutation. Only the file's owner can then read its copies.
   if (encoded.size() > log_.get_file().get_max_write_size() / 2) {
-    encoded = encode_value(DeletionPathRow{path.snapshot_position, "", {{S_IXUSR, file.uid}}});
+    encoded = encode_value(DeletionPathRow{path.snapshot_position, "", {{{S_IXUSR, file.uid}}}});
   }
   uint64_t path_id = compute_checksum(encoded);
   for (;; ++path_id) {
@@ -55,7 +55,7 @@ void DeletionRecords::encode_deletion(const FileMetadata& file, const FileMetada
   }
   operations.put_value(
       make_row_key<DeletedFileRow>({file.file_id}),
-      DeletedFileRow{path.snapshot_position, path_id, std::string{name}, get_security(file)});
+      DeletedFileRow{path.snapshot_position, path_id, std::string{name}, {get_security(file)}});
 }
 
 void DeletionRecords::start_thread() {

@@ -313,13 +313,28 @@ struct RetentionClockRow {
   int64_t served_seconds = 0;
 };
 
+/// A FileSecurity as a field of a row.
+struct StoredSecurity : FileSecurity {
+  static void code_fields(XdrWriter& writer, const StoredSecurity& security) {
+    const auto entries = security.acl.get_entries();
+    writer(security.mode, security.uid, security.gid,
+           std::vector<AclEntry>{entries.begin(), entries.end()});
+  }
+  static void code_fields(XdrReader& reader, StoredSecurity& security) {
+    reader(security.mode, security.uid, security.gid);
+    const Acl::Result acl = Acl::create(reader.read_value<std::vector<AclEntry>>());
+    if (!acl) return reader.fail();
+    security.acl = *acl;
+  }
+};
+
 /// The directory from which files were deleted, as it was then. The key is a hash of the fields.
 struct DeletionPathRow {
   static constexpr MetadataTable kTable{100};
 
-  LogPosition snapshot_position = 0;       ///< Of the newest named snapshot at that time.
-  std::string text;                        ///< Empty for the root.
-  std::vector<FileSecurity> restrictions;  ///< Of its directories that not everyone could search.
+  LogPosition snapshot_position = 0;         ///< Of the newest named snapshot at that time.
+  std::string text;                          ///< Empty for the root.
+  std::vector<StoredSecurity> restrictions;  ///< Of its directories that not everyone could search.
 };
 
 /// A file that a named snapshot has, as it was when it lost its last name. The key is the file ID.
@@ -329,7 +344,7 @@ struct DeletedFileRow {
   LogPosition snapshot_position = 0;  ///< As in its DeletionPathRow.
   uint64_t path_id = 0;
   std::string name;
-  FileSecurity security;
+  StoredSecurity security;
 };
 
 // Only a store that version 0.3.0 served has the next three. See state/recovery/wildcard_records.h.
