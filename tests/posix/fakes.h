@@ -151,6 +151,13 @@ class FakeKernelCache final : public KernelCache {
       return true;
     });
   }
+  std::optional<uint64_t> read_cached_size(const Inode& inode) override {
+    return sizes[inode.node_id];
+  }
+  bool report_size(const Inode& inode) override {
+    sizes[inode.node_id] = server_.sizes[inode.node_id];
+    return true;
+  }
   bool wait_for_inode_lock(const Inode& /*inode*/, const LockedAction& /*action*/) override {
     return !is_detached;
   }

@@ -38,18 +38,13 @@ class FuseKernelCache final : public KernelCache {
   bool invalidate_range(NodeId node_id, off_t offset, off_t size) override;
   [[nodiscard]] bool write_back_pages(const Inode& inode) override;
   [[nodiscard]] bool refresh_size(Inode& inode, pid_t opener_id, bool* is_deferred) override;
+  [[nodiscard]] std::optional<uint64_t> read_cached_size(const Inode& inode) override;
+  bool report_size(const Inode& inode) override;
   /// Causes a REMOVEXATTR request, which the kernel sends under the inode's lock.
   bool wait_for_inode_lock(const Inode& inode, const LockedAction& locked_action) override;
 
-  /// The kernel's copy of the size of an open file. Waits neither for the server nor for a page. No
-  /// value if the mount has been detached. Must be a task in a queue from `get_size_queue_id`.
-  [[nodiscard]] std::optional<uint64_t> read_cached_size(const Inode& inode);
-  /// Gives the kernel the current size once, without waiting for a running refresh. The kernel
-  /// takes it before it waits for the file's locked pages. Must be a task in such a queue too.
-  bool report_size(const Inode& inode);
-
-  /// Gives the kernel the current mode and owner of a regular file. Must be a task in such a queue
-  /// too.
+  /// Gives the kernel the current mode and owner of a regular file. Must be a task in a queue from
+  /// `get_size_queue_id`.
   bool refresh_permissions(Inode& inode);
 
   /// Submits `task` for a request whose caller can hold a kernel lock. After an eviction, a task of

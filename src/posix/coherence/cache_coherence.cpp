@@ -610,6 +610,8 @@ CacheCoherence::UpdatePointer CacheCoherence::update_kernel(Update update,
   if (completion) running->waiters.push_back(completion);
   scheduler_.call_after(inode.is_mapped ? update.timeout : kListTimeout,
                         [=, this] { mark_update_slow(running); });
+  if (inode.is_mapped)
+    scheduler_.call_after(kMinMonitorInterval, [=, this] { start_monitoring(running); });
   if (inode.is_mapped || !completion) {
     start_attempt(running, /*deferral_count=*/0, /*is_applied=*/false);
     return running;
@@ -773,10 +775,14 @@ void CacheCoherence::monitor_update(const UpdatePointer& running) {
                              !size.is_resizing() &&
                              (!size.has_unfinished_call() || size.has_unanswered_write()) &&
                              !std::exchange(running->has_extra_refresh, true);
+  const uint64_t last_read_id =
+      inode->is_mapped ? inode->mapped_file->pending_reads.get_last_read_id() : 0;
+  const bool needs_size = running->is_size_stale && !running->is_awaiting_inode_lock &&
+                          last_read_id != 0 && !std::exchange(running->has_extra_refresh, true);
   std::optional<uint64_t> read_id;
-  if (!running->is_size_stale && !running->stale_waiters.empty()) {
-    const uint64_t last_id = inode->mapped_file->pending_reads.get_last_read_id();
-    if (running->bypassed_read_id < last_id) running->bypassed_read_id = read_id = last_id;
+  if (!running->is_size_stale && (last_read_id != 0 || !running->stale_waiters.empty()) &&
+      running->bypassed_read_id < last_read_id) {
+    running->bypassed_read_id = read_id = last_read_id;
   }
   const bool needs_probe = running->is_size_stale && age >= kListTimeout &&
                            std::ranges::any_of(running->stale_waiters, &Waiter::is_in_other_group);
@@ -798,6 +804,7 @@ void CacheCoherence::monitor_update(const UpdatePointer& running) {
           record_progress(running, [&] { running->has_extra_refresh = false; });
         });
   }
+  if (needs_size) confirm_size_beside_reads(running);
   if (read_id) {
     scheduler_.submit_task(
         get_bypass_queue_id(inode->node_id, *read_id),
@@ -806,13 +813,42 @@ void CacheCoherence::monitor_update(const UpdatePointer& running) {
                  invalidator_.invalidate_unlocked_pages(inode->node_id, *inode->mapped_file);
         },
         [=, this](bool is_dropped) {
-          if (is_dropped) record_progress(running, [&] { running->are_pages_stale = false; });
+          if (!is_dropped) return;
+          record_progress(running, [&] { running->are_pages_stale = false; });
+          mark_update_slow(running);
         });
   }
   // Only a list that times out shows that the group is unreachable.
   if (needs_probe) handle_notification(inode->handle.group_index);
   scheduler_.call_after(std::clamp(age / 2, kMinMonitorInterval, kMaxMonitorInterval),
                         [=, this] { monitor_update(running); });
+}
+
+void CacheCoherence::confirm_size_beside_reads(const UpdatePointer& running) {
+  const std::shared_ptr<Inode> inode = running->update.file.inode;
+  const auto finish = [=, this](bool is_current) {
+    record_progress(running, [&] {
+      running->has_extra_refresh = false;
+      if (is_current && std::exchange(running->is_size_stale, false))
+        running->are_pages_stale = true;
+    });
+  };
+  server_.get_attributes(
+      inode->handle, [=, this](const client::Result<client::Attributes>& attributes) {
+        if (!attributes) return finish(false);
+        const auto compare_size = [=, this, size = attributes->size] {
+          if (is_update_finished(running)) return false;
+          const std::optional<uint64_t> cached_size = kernel_cache_.read_cached_size(*inode);
+          if (cached_size == size) return !inode->kernel_size.has_unfinished_call();
+          // This task can wait for the read too, once the kernel has the size.
+          scheduler_.submit_task(
+              get_size_queue_id(inode->node_id, ++last_queue_serial_),
+              [=, this] { return kernel_cache_.report_size(*inode); }, [](bool /*is_reported*/) {});
+          return false;
+        };
+        scheduler_.submit_task(get_size_queue_id(inode->node_id, ++last_queue_serial_),
+                               compare_size, finish);
+      });
 }
 
 void CacheCoherence::await_slow_updates(const Grant& grant, int error_number,

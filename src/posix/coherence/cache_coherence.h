@@ -222,6 +222,8 @@ class CacheCoherence {
   /// Until the update has finished, applies what it can without waiting for blocked calls.
   void start_monitoring(const UpdatePointer& running);
   void monitor_update(const UpdatePointer& running);
+  /// For an update whose refresh can be waiting for a page read, or for a task that does.
+  void confirm_size_beside_reads(const UpdatePointer& running);
   /// For a server that reports no changes.
   void compare_attributes(const OpenFile& file, const Completion& completion);
 
@@ -233,6 +235,7 @@ class CacheCoherence {
   StoreFence& store_fence_;
   /// Of files that were not open. An open of such a file may have been in flight.
   std::atomic<uint64_t> unmatched_report_count_ = 0;
+  std::atomic<uint64_t> last_queue_serial_ = 0;
   std::mutex mutex_;
   std::map<uint32_t, Group> groups_;
   absl::flat_hash_map<NodeId, size_t> write_back_counts_;

@@ -33,6 +33,13 @@ class KernelCache {
   /// fallocate makes the kernel ignore the size.
   [[nodiscard]] virtual bool refresh_size(Inode& inode, pid_t opener_id, bool* is_deferred) = 0;
 
+  /// The kernel's copy of the size of an open file. Waits neither for the server nor for a page. No
+  /// value if the mount has been detached. Must be a task in a queue from `get_size_queue_id`.
+  [[nodiscard]] virtual std::optional<uint64_t> read_cached_size(const Inode& inode) = 0;
+  /// Gives the kernel the current size once, without waiting for a running refresh. The kernel
+  /// takes it before it waits for the file's locked pages. Must be a task in such a queue too.
+  virtual bool report_size(const Inode& inode) = 0;
+
   /// Returns once the calls that hold the kernel's lock of `inode` have ended, and `locked_action`,
   /// which may be null, has run under that lock. Must be a task in the queue from
   /// `get_barrier_queue_id`. Returns false if the file is gone, or the mount has been detached.

@@ -38,7 +38,7 @@ using QueueId = uint64_t;
   return uint64_t{1} << 59 | (serial % 2048) << 48 | node_id;
 }
 
-/// The same for a task that reads or sets the kernel's size while a page read is unanswered.
+/// The same for a task that reads or sets the kernel's attributes.
 [[nodiscard]] constexpr QueueId get_size_queue_id(NodeId node_id, uint64_t serial) {
   return uint64_t{1} << 60 | get_bypass_queue_id(node_id, serial);
 }
