@@ -9,6 +9,7 @@ namespace {
 /// The delay doubles with each attempt, to 16 s in all.
 constexpr Duration kFirstRetryDelay = std::chrono::milliseconds{1};
 constexpr int kMaxRetryCount = 14;
+constexpr Duration kFirstExclusionDelay = std::chrono::milliseconds{250};
 
 }  // namespace
 
@@ -25,7 +26,10 @@ struct PageReadHandler::PageRead {
   client::File file;
   InterruptMonitor::Ticket ticket;
   uint64_t pending_id = 0;  ///< In the file's PendingPageReads.
+  std::stop_token stop_token;
   int retry_count = 0;
+  /// A repetition can be excluded only after this long, so that drops cannot starve the read.
+  Duration exclusion_delay = kFirstExclusionDelay;
 };
 
 void PageReadHandler::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
@@ -50,10 +54,16 @@ void PageReadHandler::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t 
   if (!handle.is_executable) read->expected_change = handle.file.get_node().attributes.change;
   read->file = handle.file;
   read->ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
-  const uint64_t page_mask = getpagesize() - 1;
-  read->pending_id = inode.mapped_file->pending_reads.add_read(
-      {read->offset, (size + page_mask) & ~page_mask}, interrupts_.get_stop_token(read->ticket));
+  read->stop_token = interrupts_.get_stop_token(read->ticket);
+  add_pending_read(*read);
   start_read(read);
+}
+
+void PageReadHandler::add_pending_read(PageRead& read) {
+  if (read.stop_token.stop_requested()) return;
+  const uint64_t page_mask = getpagesize() - 1;
+  read.pending_id = read.inode->mapped_file->pending_reads.add_read(
+      {read.offset, (read.size + page_mask) & ~page_mask}, read.stop_token);
 }
 
 void PageReadHandler::start_read(const std::shared_ptr<PageRead>& read) {
@@ -99,8 +109,13 @@ void PageReadHandler::confirm_short_read(const std::shared_ptr<PageRead>& read, 
 
 void PageReadHandler::reply_read(const std::shared_ptr<PageRead>& read,
                                  const client::Result<size_t>& read_size) {
-  if (read->inode->mapped_file->pending_reads.remove_read(read->pending_id) && read_size)
+  if (read->inode->mapped_file->pending_reads.remove_read(read->pending_id) && read_size) {
+    client_.call_after(read->exclusion_delay, [weak_read = std::weak_ptr{read}] {
+      if (const auto slow_read = weak_read.lock()) add_pending_read(*slow_read);
+    });
+    read->exclusion_delay *= 2;
     return start_read(read);
+  }
   if (!interrupts_.finish_request(read->ticket)) return;
   if (!read_size) return reply_error(read->ticket.request, read_size.error());
   reply_pages(read->ticket.request, *read, *read_size);

@@ -17,6 +17,7 @@ class PageReadHandler {
 
  private:
   struct PageRead;
+  static void add_pending_read(PageRead& read);
   void start_read(const std::shared_ptr<PageRead>& read);
   void finish_read(const std::shared_ptr<PageRead>& read, const client::Result<size_t>& read_size);
   /// Repeats the read until the kernel's size does not exceed the end of its data.

@@ -18,7 +18,7 @@ class PendingPageReads {
   /// reason than the read's result.
   [[nodiscard]] uint64_t add_read(client::Range range, std::stop_token stop_token);
   /// Call when the read has its result. Returns true if it has been excluded from a drop, so that
-  /// the result can be older than that drop. That happens at most once.
+  /// the result can be older than that drop.
   [[nodiscard]] bool remove_read(uint64_t read_id);
 
   /// 0 if there is none.
