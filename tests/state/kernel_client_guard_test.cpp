@@ -446,6 +446,18 @@ TEST_F(KernelClientGuardTest, SecondOpenOfASnapshotFileAdvancesTheSameStateid) {
   EXPECT_EQ(open_copy().stateid.seqid, 1);
 }
 
+TEST_F(KernelClientGuardTest, CurrentPermissionsChangeTheAttributesOfASnapshotsDirectory) {
+  store->create_named_snapshot("sunday").value();
+  const auto get_change = [&] {
+    const Reply reply = kernel_->call_server(PutRootFhArgs{}, LookupArgs{".snapshot"},
+                                             LookupArgs{"sunday"}, GetAttrArgs{{Attr::kChange}});
+    return reply.record.substr(reply.result_offsets.at(Op::kGetAttr));
+  };
+  const std::string previous_change = get_change();
+  store->update_metadata(kRootFileId, {.mode = 0755}).value();
+  EXPECT_NE(get_change(), previous_change);
+}
+
 TEST_F(PendingChangeTest, UnlockDoesNotWaitForALaterWrite) {
   ASSERT_EQ(wait_for_status(*kernel_, send_write(*kernel_, ledger_)), Status::kGrace);
   ASSERT_EQ(wait_for_status(*kernel_, send_unlock()), Status::kDelay);

@@ -2,7 +2,7 @@
 
 #include <boost/endian/conversion.hpp>
 
-#include "state/linux_compat/write_throttle.h"
+#include "state/linux_compat/io_throttle.h"
 
 namespace rangefs {
 namespace {

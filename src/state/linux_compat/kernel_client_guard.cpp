@@ -4,6 +4,7 @@
 #include "state/linux_compat/downgrade_records.h"
 #include "state/linux_compat/fences.h"
 #include "state/linux_compat/host_drains.h"
+#include "state/linux_compat/io_throttle.h"
 #include "state/linux_compat/lock_users.h"
 #include "state/linux_compat/lost_requests.h"
 #include "state/linux_compat/peer_drains.h"
@@ -11,7 +12,6 @@
 #include "state/linux_compat/queue_drain.h"
 #include "state/linux_compat/request_keys.h"
 #include "state/linux_compat/resend_window.h"
-#include "state/linux_compat/write_throttle.h"
 
 namespace rangefs {
 namespace {
@@ -79,9 +79,19 @@ Status KernelClientGuard::check_operation(const nfs::WriteArgs& args) {
                               .value_or(LockRange{args.offset, args.offset});
   const uint64_t key = make_request_key(file_id, args);
   RANGEFS_RETURN_IF_ERROR(begin_change(key, true, WrittenBytes{file_id, range}));
+  return check_throttle(key);
+}
+
+Status KernelClientGuard::check_operation(const nfs::ReadArgs& args) {
+  if (!is_kernel_client()) return Status::kOk;
+  return check_throttle(
+      make_request_key(compound_.current.file_id, {}, {args.offset, args.offset}));
+}
+
+Status KernelClientGuard::check_throttle(uint64_t key) {
+  if (compound_.progress.was_parked) return Status::kOk;
   const std::scoped_lock lock{compound_.get_client().mutex};
-  return !compound_.progress.was_parked && must_throttle_write(compound_, key) ? Status::kDelay
-                                                                               : Status::kOk;
+  return must_throttle_request(compound_, key) ? Status::kDelay : Status::kOk;
 }
 
 Status KernelClientGuard::check_operation(const nfs::RenameArgs& args) {

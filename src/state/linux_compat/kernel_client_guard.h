@@ -38,6 +38,7 @@ class KernelClientGuard {
   Status check_operation(const auto& /*args*/) { return Status::kOk; }
   Status check_operation(const nfs::PutFhArgs& /*args*/) { return wait_for_registration(); }
   Status check_operation(const nfs::PutRootFhArgs& /*args*/) { return wait_for_registration(); }
+  Status check_operation(const nfs::ReadArgs& args);
   Status check_operation(const nfs::WriteArgs& args);
   Status check_operation(const nfs::RenameArgs& args);
   Status check_operation(const nfs::OpenArgs& args);
@@ -84,6 +85,7 @@ class KernelClientGuard {
   Status wait_for_earlier_changes(uint64_t key);
   /// Whether the changes that the client had begun by the first call for `key` have ended here.
   bool is_drained_in_this_group(uint64_t key);
+  Status check_throttle(uint64_t key);
   Status wait_for_registration();
   /// Returns kSuspended, or kDelay if the compound may not wait.
   Status park_until_next_tick();

@@ -1,7 +1,7 @@
 #include "state/linux_compat/queue_drain.h"
 
+#include "state/linux_compat/io_throttle.h"
 #include "state/linux_compat/pending_changes.h"
-#include "state/linux_compat/write_throttle.h"
 
 namespace rangefs {
 namespace {

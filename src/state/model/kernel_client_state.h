@@ -81,10 +81,10 @@ struct ArrivalOrder {
   bool alternates_connections = false;                 ///< It has used one again after a newer one.
 };
 
-/// See state/linux_compat/write_throttle.h.
-struct WriteThrottle {
-  LeaseTime start_time = kNever;              ///< Of the wait for an empty queue.
-  std::map<uint64_t, FileId> delayed_writes;  ///< By a hash of the request.
+/// See state/linux_compat/io_throttle.h.
+struct IoThrottle {
+  LeaseTime start_time = kNever;                ///< Of the wait for an empty queue.
+  std::map<uint64_t, FileId> delayed_requests;  ///< By a hash of the request.
 };
 
 using SlotIdSet = boost::container::flat_set<uint32_t>;
@@ -113,7 +113,7 @@ struct KernelClientState {
   /// By slot: the refusals that the client may not have received, and that a restart must repeat.
   std::map<uint32_t, ChangeRefusal> refusals;
   ArrivalOrder arrival_order;
-  WriteThrottle write_throttle;
+  IoThrottle io_throttle;
   SlotIdSet change_slot_ids;  ///< The slots whose latest request is a change.
   std::optional<QueueDrain> drain;
   /// While the host is overdue, by a hash of each creating OPEN: when it first got NFS4ERR_DELAY.

@@ -287,6 +287,9 @@ nfs::Attributes get_snapshot_attributes(const Compound& compound, const Snapshot
     // A rename of any ancestor can change its entries.
     metadata.change = compound.get_store().get_last_position();
     metadata.modify_time = metadata.change_time = compound.get_store().get_snapshot_change_time();
+  } else if (metadata.type == FileType::kDirectory && compound.get_client().is_linux) {
+    // Access depends on current permissions, and Linux caches it until this attribute changes.
+    metadata.change = compound.get_store().get_last_position();
   }
   nfs::Attributes attributes = get_attributes(compound, metadata, mask);
   attributes.fileid = attributes.mounted_on_fileid = make_file_id(file);

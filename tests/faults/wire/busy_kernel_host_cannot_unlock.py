@@ -3,8 +3,11 @@
 
 Three programs on Linux 6.12 repeat direct writes of 256 requests each, to files of their own. The
 server cannot tell whether the host's queue has a killed program's change, so it postpones the
-unlock of an unrelated file. With --control each write has 16 requests.
+unlock of an unrelated file. With --read they read instead. With --many-programs there are 128
+programs with 4 requests each. With --control three programs have 16 requests each.
 """
+
+import sys
 
 from harness import IS_CONTROL, Server, run_scenario
 from kernel_guest import KernelGuest
@@ -14,39 +17,44 @@ GUEST_STATEMENTS = """
 import fcntl, mmap, time
 from concurrent.futures import ThreadPoolExecutor, wait
 
-def repeat_write(name, size):
-    descriptor = os.open(name, os.O_WRONLY | os.O_CREAT | os.O_DIRECT)
+def repeat_call(call, name, size):
+    descriptor = os.open(name, os.O_RDWR | os.O_CREAT | os.O_DIRECT)
+    os.ftruncate(descriptor, size)
     data = mmap.mmap(-1, size)
     while True:
-        os.pwrite(descriptor, data, 0)
-        write_times.append(time.monotonic())
+        call(descriptor, [data], 0)
+        end_times.append(time.monotonic())
 
-def measure_unlock(size, timeout):
+def measure_unlock(call, program_count, size, timeout):
     guard = os.open("guard", os.O_RDWR | os.O_CREAT)
     fcntl.lockf(guard, fcntl.LOCK_EX)
-    for name in ("first", "second", "third"):
-        pool.submit(repeat_write, name, size)
-    while len(write_times) < 3:
+    for index in range(program_count):
+        pool.submit(repeat_call, call, str(index), size)
+    while len(end_times) < 3 * program_count:
         time.sleep(0.1)
     start_time = time.monotonic()
     wait([pool.submit(fcntl.lockf, guard, fcntl.LOCK_UN)], timeout)
-    return time.monotonic() - start_time, sum(end_time > start_time for end_time in write_times)
+    return time.monotonic() - start_time, sum(end_time > start_time for end_time in end_times)
 
-pool, write_times = ThreadPoolExecutor(4), []
+pool, end_times = ThreadPoolExecutor(256), []
 """
 
 
 def check_unlock() -> tuple[bool, str, str]:
     with Server("--log-size-mib", "32", "--no-root-squash", lease_seconds=LEASE_SECONDS) as server:
         guest = KernelGuest(server)
-        guest.mount_server(server.port, "vers=4.2,write=wait,noac,wsize=4096")
+        guest.mount_server(server.port, "vers=4.2,write=wait,noac,rsize=4096,wsize=4096")
         guest.check_code(GUEST_STATEMENTS)
-        size = 4096 * (16 if IS_CONTROL else 256)
-        seconds, write_count = guest.run_code(f"measure_unlock({size}, {2 * LEASE_SECONDS})")
+        program_count, request_count = (128, 4) if "--many-programs" in sys.argv else (3, 256)
+        if IS_CONTROL:
+            program_count, request_count = 3, 16
+        call = "os.preadv" if "--read" in sys.argv else "os.pwritev"
+        arguments = f"{call}, {program_count}, {4096 * request_count}, {2 * LEASE_SECONDS}"
+        seconds, call_count = guest.run_code(f"measure_unlock({arguments})")
         return (
             seconds < LEASE_SECONDS,
             f"the unlock returns within {LEASE_SECONDS} s",
-            f"it has waited {seconds:.1f} s, in which write_count={write_count}",
+            f"it has waited {seconds:.1f} s, in which call_count={call_count}",
         )
 
 
