@@ -23,7 +23,6 @@ bool must_throttle_request(const Compound& compound, uint64_t key) {
   IoThrottle& throttle = compound.get_client().kernel.io_throttle;
   const LeaseTime now = compound.get_server().get_lease_time();
   if (!is_active(throttle, now)) return false;
-  if (std::getenv("RANGEFS_DELAY_ALL") != nullptr) return now >= throttle.start_time + kThrottleStep;
   auto& requests = throttle.delayed_requests;
   if (requests.contains(key)) return true;
   const FileId file_id = compound.current.file_id;

@@ -32,11 +32,6 @@ bool is_drained_in_peer_groups(ServerState& server, Client& client, uint64_t key
   return is_peer_drain_confirmed(records, get_fence_id(client), request_ids.at(key));
 }
 
-/// Experiment. By client serial and file: the bytes that others have changed since its last unlock.
-std::mutex guarded_mutex;
-std::map<uint64_t, std::map<FileId, LockTable>> guarded_ranges;
-const bool kResetsAtLock = std::getenv("RANGEFS_RESET_AT_LOCK") != nullptr;
-
 bool is_downgrade(const FileState& file, const HeldLock& lock) {
   return lock.kind == LockKind::kShared &&
          std::ranges::any_of(file.locks.list_overlapping_locks(lock.range), [&](const auto& held) {
@@ -185,12 +180,7 @@ Status KernelClientGuard::check_change() {
 Status KernelClientGuard::check_write(const FileState& file, Holder* holder, const OpenState* open,
                                       LockRange range) {
   if (!is_kernel_client() || holder == nullptr) return Status::kOk;
-  std::unique_lock guarded_lock{guarded_mutex};
-  const auto guarded = guarded_ranges.find(holder->client->serial);
-  const bool follows_unlock = guarded != guarded_ranges.end() &&
-                              guarded->second[file.id].find_first_lock(OwnerId{0}, range);
-  guarded_lock.unlock();
-  const bool is_superseded = follows_unlock ||
+  const bool is_superseded =
       is_superseded_write(file, *holder, open, range) || get_current_change().is_superseded;
   // Linux unlocks the written file itself only after its writes.
   return is_superseded && !has_overlapping_lock(file, *holder, range) ? Status::kIo : Status::kOk;
@@ -199,11 +189,6 @@ Status KernelClientGuard::check_write(const FileState& file, Holder* holder, con
 void KernelClientGuard::record_write(FileState& file, LockRange range) {
   const Holder* writer = file.find_holder(compound_.get_client());
   supersede_range(file, writer, range);
-  for (const auto& [client_serial, holder] : file.holders) {
-    const std::scoped_lock lock{guarded_mutex};
-    if (holder.get() == writer || !guarded_ranges.contains(client_serial)) continue;
-    static_cast<void>(guarded_ranges[client_serial][file.id].acquire_lock({OwnerId{0}, range, LockKind::kShared}));
-  }
   if (!compound_.get_server().kernel_clients.has_peer_groups) return;
   const auto& attempt = compound_.progress.pending_change;
   const LeaseTime start_time = get_current_change().start_time;
@@ -229,7 +214,6 @@ Status KernelClientGuard::check_lock(const FileState& file, std::string_view own
 
 Status KernelClientGuard::check_unlock(const nfs::Stateid& stateid, LockRange range) {
   if (!is_kernel_client()) return Status::kOk;
-  if (const std::scoped_lock lock{guarded_mutex}; true) guarded_ranges[compound_.get_client().serial];
   return wait_for_earlier_changes(
       make_request_key(compound_.current.file_id, view_bytes(stateid.other), range));
 }
@@ -299,9 +283,6 @@ void KernelClientGuard::record_lock_change(FileState& file, std::string_view own
                                            const HeldLock& lock, bool is_reclaim) {
   if (!is_kernel_client()) return;
   record_lock_user(compound_);
-  if (const std::scoped_lock guarded_lock{guarded_mutex}; kResetsAtLock) {
-    guarded_ranges.erase(compound_.get_client().serial);
-  }
   if (!is_reclaim) record_downgrade(compound_, file, owner, lock);
 }
 
