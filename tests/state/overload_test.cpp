@@ -1,6 +1,7 @@
 // The time for which the transport delays a client is not that client's silence.
 
 #include "state/protocol_fixture.h"
+#include "wire/call_types.h"
 
 namespace rangefs::nfs {
 namespace {
@@ -74,6 +75,36 @@ TEST_F(OverloadTest, TheGracePeriodEndsOneLeaseAfterTheBacklog) {
   advance_time_in_backlog(kLease);
   advance_time(kLease + 1s);
   EXPECT_TRUE(is_lock_free());
+}
+
+TEST_F(OverloadTest, AResendThatWaitsForASlowDiskDoesNotUseUpTheGracePeriod) {
+  restart_server();
+  holder_.establish_session();
+  const OpenFile file = holder_.get_opened_file(holder_.send_reclaim(held_));
+  TestClient& copier = add_client("copier");
+  const OpenFile copy = copier.open_file("copy", kUndelegated);
+  for (const TimePoint end = now + 4 * kLease; now < end;) {
+    is_disk_stalled = true;
+    copier.send_request(PutFhArgs{copy.filehandle}, WriteArgs{.data = "x"});
+    const uint32_t xid =
+        holder_.send_request(PutFhArgs{file.filehandle}, BeginResendArgs{UINT64_MAX}, CommitArgs{});
+    advance_time(kMaxTickGap);
+    is_disk_stalled = false;
+    ASSERT_EQ(holder_.get_reply(xid).status, Status::kOk);
+  }
+  EXPECT_EQ(holder_.lock_record(file, 0, LockType::kWrite, /*is_reclaim=*/true), Status::kOk);
+}
+
+TEST_F(OverloadTest, TheCheckOfADurableWriteDoesNotWaitForOtherClientsWrites) {
+  const LogPosition change = store->get_durable_position();
+  restart_server();
+  holder_.establish_session();
+  TestClient& copier = add_client("copier");
+  const OpenFile copy = copier.open_file("copy", kUndelegated);
+  is_disk_stalled = true;
+  copier.send_request(PutFhArgs{copy.filehandle}, WriteArgs{.data = "x"});
+  EXPECT_EQ(holder_.call_server(PutFhArgs{held_.filehandle}, BeginResendArgs{change}).status,
+            Status::kSame);
 }
 
 }  // namespace

@@ -54,6 +54,15 @@ TEST_F(OverloadTest, QueuedWritesAreAdmittedInOrderAndBeforeNewOnes) {
   EXPECT_LT(retry_count, kWriteCount * 5 / 4);
 }
 
+TEST_F(OverloadTest, AResendPrecedesTheQueuedWrites) {
+  for (uint64_t index = 0; index < 100; ++index) write_or_queue(index);
+  tickets_[100] = kRecoveryWriteTicket;
+  ASSERT_FALSE(write_or_queue(100));
+  store_->run_pending_tasks();
+  ASSERT_FALSE(woken_indexes_.empty());
+  EXPECT_EQ(woken_indexes_.front(), 100);
+}
+
 TEST_F(OverloadTest, WritesThatNeverRetryDoNotBlockTheQueue) {
   for (uint64_t index = 0; index < 100; ++index) write_or_queue(index);
   store_->run_pending_tasks();

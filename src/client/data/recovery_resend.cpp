@@ -12,23 +12,38 @@ namespace {
 constexpr size_t kArgumentSize = 40;
 constexpr size_t kResultSize = 24;
 
-/// Sends the extents of one file after another as stable writes, many to a compound.
+/// Half of a session's slots.
+constexpr size_t kMaxConcurrentFileCount = 32;
+
+struct Resend {
+  std::vector<FileReference> remaining_files;
+  size_t request_count = 0;
+  std::function<void()> on_done;
+};
+
+/// Takes one file after another, and sends its extents as stable writes, many to a compound.
 class ResendRequest final : public Request {
  public:
-  ResendRequest(CoreState& core, std::vector<FileReference> files, std::function<void()> on_done)
-      : core_(core), files_(std::move(files)), on_done_(std::move(on_done)) {
+  ResendRequest(CoreState& core, std::shared_ptr<Resend> resend)
+      : core_(core), resend_(std::move(resend)) {
     priority = Priority::kRecovery;
   }
 
   void continue_resend() {
-    while (!files_.empty() && files_.back()->uncommitted.extents.empty()) files_.pop_back();
-    if (files_.empty()) return on_done_();
-    credentials = files_.back()->credentials;
+    while (!file_ || file_->uncommitted.extents.empty()) {
+      if (resend_->remaining_files.empty()) {
+        if (--resend_->request_count == 0) resend_->on_done();
+        return;
+      }
+      file_ = std::move(resend_->remaining_files.back());
+      resend_->remaining_files.pop_back();
+    }
+    credentials = file_->credentials;
     core_.session.submit(shared_from_this());
   }
 
   bool encode(CallBuilder& builder) override {
-    const FileState& file = *files_.back();
+    const FileState& file = *file_;
     builder.add_operations(nfs::PutFhArgs{file.handle});
     // The budget below leaves room for one more operation.
     has_version_ = file.uncommitted.is_version_known && core_.session.has_extensions();
@@ -49,7 +64,7 @@ class ResendRequest final : public Request {
   }
 
   void handle_reply(Reply& reply) override {
-    FileState& file = *files_.back();
+    FileState& file = *file_;
     if (!reply.skip_results(has_version_ ? 2 : 1) && reply.get_status() == nfs::Status::kSame) {
       confirm_writes(core_, file, file.uncommitted.last_serial);
       return continue_resend();
@@ -65,14 +80,14 @@ class ResendRequest final : public Request {
   }
 
   void handle_failure(const Error& error) override {
-    handle_lost_writes(core_, *files_.back(), error);
+    handle_lost_writes(core_, *file_, error);
     continue_resend();
   }
 
  private:
   CoreState& core_;
-  std::vector<FileReference> files_;
-  std::function<void()> on_done_;
+  std::shared_ptr<Resend> resend_;
+  FileReference file_;
   std::vector<Range> ranges_;  // Of the WRITEs in flight.
   bool has_version_ = false;   // They follow a BEGIN_RESEND.
 };
@@ -82,7 +97,11 @@ class ResendRequest final : public Request {
 void restore_unstable_writes(CoreState& core, std::function<void()> on_done) {
   // Other servers refuse writes during their grace period.
   if (!core.session.has_extensions()) return on_done();
-  std::make_shared<ResendRequest>(core, core.list_files(), std::move(on_done))->continue_resend();
+  const auto resend = std::make_shared<Resend>(
+      Resend{core.list_files(), kMaxConcurrentFileCount, std::move(on_done)});
+  for (size_t index = 0; index < kMaxConcurrentFileCount; ++index) {
+    std::make_shared<ResendRequest>(core, resend)->continue_resend();
+  }
 }
 
 }  // namespace rangefs::client

@@ -7,6 +7,7 @@
 #include "state/delegation/delegations.h"
 #include "state/linux_compat/kernel_client_guard.h"
 #include "state/model/store_waits.h"
+#include "storage/write_tickets.h"
 
 namespace rangefs {
 namespace {
@@ -112,10 +113,16 @@ bool WriteMutation::is_stable_overwrite(ByteSpan part) const {
 NfsResult<LogPosition> WriteMutation::store_part(Store& store, ByteSpan part) {
   std::optional<WriteTimes> times;
   if (compound_.resend_times) times = merge_times(request_.metadata, *compound_.resend_times);
-  const auto position = store.write_file(
-      request_.file.id, part.offset,
-      data_.substr(part.offset - args_.offset, part.end - part.offset), compound_.get_call_record(),
-      times ? &*times : nullptr, compound_.progress.write_ticket);
+  WriteTicket& ticket = compound_.progress.write_ticket;
+  if (compound_.transfer.written_bytes > 0) {
+    ticket = kContinuationWriteTicket;
+  } else if (ticket == kNoWriteTicket && compound_.get_client().is_resending_writes()) {
+    ticket = kRecoveryWriteTicket;
+  }
+  const auto position =
+      store.write_file(request_.file.id, part.offset,
+                       data_.substr(part.offset - args_.offset, part.end - part.offset),
+                       compound_.get_call_record(), times ? &*times : nullptr, ticket);
   if (position && is_stable_overwrite(part)) {
     record_overwrite(compound_, request_.file, request_.metadata, *position);
   }

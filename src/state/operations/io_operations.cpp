@@ -11,6 +11,7 @@
 #include "state/recovery/call_records.h"
 #include "state/recovery/grace.h"
 #include "state/recovery/restore_marks.h"
+#include "storage/log_position.h"
 
 namespace rangefs {
 namespace {
@@ -114,7 +115,8 @@ Status execute_operation(Compound& compound, const nfs::BeginResendArgs& args) {
       authorize_reclaim(compound, nfs::kShareWrite, ReclaimBounds::make_empty()));
   StoreReader& store = compound.get_store();
   if (store.has_ancestor(change)) {
-    compound.require_durable(store.get_last_position());
+    // A group can replace an entry of an earlier epoch until one of this epoch is durable.
+    compound.require_durable(std::max(change, get_epoch(store.get_last_position()) << kEpochShift));
     return Status::kSame;
   }
   compound.resend_times = {{modify_time.seconds, modify_time.nanoseconds},

@@ -59,8 +59,19 @@ bool has_stopped_reclaiming(const ServerState& server, Client& client) {
           client.request_count_since_reclaim > kMaxRequestCountWithoutReclaim);
 }
 
-/// Checks a returning client every kMaxTickGap. `deadline` moves while its request waits for a log
-/// that has not advanced from `durable_position`, the position at the previous check.
+/// Whether a request of the client waits for the server, and not for another client.
+/// `client.mutex` must be held.
+bool is_waiting_for_server(const Client& client) {
+  size_t parked_count = 0;
+  for (const auto& session : client.sessions) parked_count += session->parked_count;
+  if (client.executing_count > parked_count) return true;
+  const auto connection = client.request_connection.lock();
+  return connection && connection->has_unread_input();
+}
+
+/// Checks a returning client every kMaxTickGap. `deadline` moves while its recovery waits for the
+/// server, or any request of it for a log that has not advanced from `durable_position`, the
+/// position at the previous check.
 void fence_if_reclaiming(ServerState& server, const std::shared_ptr<Client>& client,
                          LeaseTime deadline, LogPosition durable_position) {
   if (client->is_reclaim_complete || client->is_revoked) return;
@@ -71,6 +82,10 @@ void fence_if_reclaiming(ServerState& server, const std::shared_ptr<Client>& cli
                                                   position < server.store.get_last_position()) {
     deadline += kMaxTickGap;
     record_reclaim_progress(server, *client);
+  } else if (client->request_count_since_reclaim <= kMaxRequestCountWithoutReclaim &&
+             is_waiting_for_server(*client)) {
+    deadline += kMaxTickGap;
+    client->reclaim_time = std::min(client->reclaim_time + kMaxTickGap, now);
   }
   if (now >= deadline + server.handshake_delay.load() ||
       (now >= server.grace_end && has_stopped_reclaiming(server, *client))) {

@@ -257,7 +257,8 @@ uint64_t StorePipeline::compute_commit_headroom(const LogWriter::Lock& /*lock*/)
 }
 
 bool StorePipeline::admit_write(LogWriter::Lock& lock, WriteTicket ticket, uint64_t byte_count) {
-  if (!write_queue_.may_write(ticket) || compute_commit_headroom(lock) == 0) {
+  if (ticket != kContinuationWriteTicket &&
+      (!write_queue_.may_write(ticket) || compute_commit_headroom(lock) == 0)) {
     ++refused_write_count_;
     return false;
   }

@@ -11,7 +11,7 @@ constexpr uint64_t kWriteOverheadBytes = 256;
 }  // namespace
 
 bool WriteQueue::may_write(WriteTicket ticket) {
-  if (is_idle()) return true;
+  if (is_idle() || ticket == kRecoveryWriteTicket) return true;
   const std::lock_guard lock{mutex_};
   return waiters_.empty() || reservations_.contains(ticket) ||
          (ticket != kNoWriteTicket && ticket < waiters_.begin()->first);
@@ -45,7 +45,9 @@ bool WriteQueue::wake_writers(uint64_t headroom_bytes) {
   const bool has_work = headroom_bytes > 0 && !waiters_.empty();
   for (; !waiters_.empty() && reserved_bytes < headroom_bytes; waiters_.erase(waiters_.begin())) {
     auto& [ticket, waiter] = *waiters_.begin();
-    reservations_[ticket] = {waiter.byte_count, round_count_ + kReservationRoundCount};
+    Reservation& reservation = reservations_[ticket];
+    reservation = {reservation.byte_count + waiter.byte_count,
+                   round_count_ + kReservationRoundCount};
     reserved_bytes += waiter.byte_count;
     callbacks.push_back(std::move(waiter.callback));
   }

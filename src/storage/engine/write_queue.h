@@ -6,7 +6,7 @@
 #include <functional>
 #include <mutex>
 
-#include "storage/store_types.h"
+#include "storage/write_tickets.h"
 
 namespace rangefs {
 
@@ -17,7 +17,7 @@ class WriteQueue {
   /// A reservation ends after this many calls of `wake_writers`, in case the write was cancelled.
   static constexpr uint64_t kReservationRoundCount = 200;
 
-  /// Whether the write has a reservation, or no write that arrived earlier is queued.
+  /// Whether the write has a reservation, or no write that precedes it is queued.
   [[nodiscard]] bool may_write(WriteTicket ticket);
   void end_reservation(WriteTicket ticket);
   /// See `Store::queue_write`.
@@ -46,7 +46,7 @@ class WriteQueue {
   std::mutex mutex_;
   absl::btree_multimap<WriteTicket, Waiter> waiters_;
   absl::btree_map<WriteTicket, Reservation> reservations_;
-  WriteTicket last_ticket_ = kNoWriteTicket;
+  WriteTicket last_ticket_ = kRecoveryWriteTicket;
   uint64_t round_count_ = 0;
   bool is_closed_ = false;
 };
