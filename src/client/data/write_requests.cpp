@@ -270,26 +270,34 @@ void record_unstable_write(CoreState& core, FileState& file, LockRange range) {
 
 }  // namespace
 
+void start_write(CoreState& core, const MutationToken& token, const OpenReference& open,
+                 uint64_t offset, std::span<const std::byte> data, Stability stability,
+                 Callback<void> callback, std::function<bool()> may_send) {
+  if (data.empty()) return callback({});
+  if (offset > kMaxFileOffset || data.size() > kMaxFileOffset - offset) {
+    return callback(tl::make_unexpected(
+        make_errno_error(EFBIG, fmt::format("write offset={} size={}", offset, data.size()))));
+  }
+  if (stability == Stability::kUnstable) {
+    record_unstable_write(core, *open->file, {offset, offset + data.size() - 1});
+  }
+  start_transfer<WriteStream>(
+      core,
+      WriteCall{{.open = open, .offset = offset, .size = data.size(), .defers_short_chunk = true},
+                token,
+                data,
+                stability,
+                std::move(callback),
+                std::move(may_send)});
+}
+
 void write_file(CoreState& core, const OpenReference& open, uint64_t offset,
                 std::span<const std::byte> data, Stability stability, Callback<void> callback,
                 std::function<bool()> may_send) {
   const LockRange range =
       LockRange::from_length(offset, data.size()).value_or(LockRange{offset, offset});
   const auto submit = [&](const MutationToken& token, Callback<void> done) {
-    if (data.empty()) return done({});
-    if (offset > kMaxFileOffset || data.size() > kMaxFileOffset - offset) {
-      return done(tl::make_unexpected(
-          make_errno_error(EFBIG, fmt::format("write offset={} size={}", offset, data.size()))));
-    }
-    if (stability == Stability::kUnstable) record_unstable_write(core, *open->file, range);
-    start_transfer<WriteStream>(
-        core,
-        WriteCall{{.open = open, .offset = offset, .size = data.size(), .defers_short_chunk = true},
-                  token,
-                  data,
-                  stability,
-                  std::move(done),
-                  std::move(may_send)});
+    start_write(core, token, open, offset, data, stability, std::move(done), std::move(may_send));
   };
   submit_mutation(core, {open.get(), range}, std::move(callback), submit);
 }

@@ -190,7 +190,7 @@ void LockOperation::wait_for_guarded_mutations() {
         --self->hold_count_;
         self->core_.schedule_advance(self->file_);
       },
-      get_max_guarded_serial());
+      max_guarded_serial_);
 }
 
 bool LockOperation::is_downgrade() const {

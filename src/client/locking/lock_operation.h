@@ -62,7 +62,10 @@ class LockOperation : public Request {
 
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] uint64_t get_serial() const { return serial_; }
-  void inherit_serial(const LockOperation& predecessor) { serial_ = predecessor.serial_; }
+  void inherit_serial(const LockOperation& predecessor) {
+    serial_ = predecessor.serial_;
+    max_guarded_serial_ = predecessor.max_guarded_serial_;
+  }
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
   [[nodiscard]] YieldPolicy& get_yield_policy() { return yield_policy_; }
   [[nodiscard]] const HeldLock& get_lock() const { return lock_; }
@@ -74,8 +77,6 @@ class LockOperation : public Request {
   virtual void handle_results(Reply& reply) = 0;
   /// No request of the operation is in flight any more. Also called for a retired file.
   virtual void end_attempt() {}
-  /// The operation does not wait for mutations with a higher serial, such as its own.
-  [[nodiscard]] virtual uint64_t get_max_guarded_serial() const { return UINT64_MAX; }
 
   /// Leaving kSubmitted puts the operation behind the waiting ones, so that its owner's other
   /// operations on the range take their turn.
@@ -99,6 +100,8 @@ class LockOperation : public Request {
   FileState& file_;
   HeldLock lock_;
   LockChangeList changes_;
+  /// The operation does not wait for mutations with a higher serial, such as its own.
+  uint64_t max_guarded_serial_ = UINT64_MAX;
 
  private:
   uint64_t serial_ = core_.next_serial++;

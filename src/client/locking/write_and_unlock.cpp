@@ -32,14 +32,13 @@ class WriteUnlockOperation final : public LockOperation {
         callback_(std::move(callback)) {
     priority = Priority::kStorage;
     is_recorded = true;
+    max_guarded_serial_ = token.get_serial() - 1;
   }
 
   /// Call it once the operation is queued.
   void start_write() {
     pin_ = FilePin{core_, open_->file};
-    if (may_combine(core_, file_, lock_.range, data_.size())) return;
-    end_mutation();
-    write_separately();
+    if (!may_combine(core_, file_, lock_.range, data_.size())) write_separately();
   }
 
   [[nodiscard]] bool is_covered_by(const DelegatedBytes& /*delegated*/) const override {
@@ -48,9 +47,10 @@ class WriteUnlockOperation final : public LockOperation {
   void run_locally() override { write_separately(); }
   bool prepare_for_server() override { return require_commit(); }
   void fail_call(const Error& error) override {
+    // A separate write uses the token and the caller's buffer until it ends.
+    if (is_writing_separately_) return;
     if (!is_in_flight_) end_mutation();
-    // A separate write uses the caller's buffer until it ends.
-    if (!is_writing_separately_) complete_once(callback_, tl::make_unexpected(error));
+    complete_once(callback_, tl::make_unexpected(error));
   }
   [[nodiscard]] bool is_release() const override { return true; }
   [[nodiscard]] bool is_unlocking() const override { return callback_ != nullptr; }
@@ -72,8 +72,6 @@ class WriteUnlockOperation final : public LockOperation {
     if (file_.final_error) end_mutation();
   }
 
-  [[nodiscard]] uint64_t get_max_guarded_serial() const override { return token_.get_serial() - 1; }
-
   void end_mutation() {
     if (std::exchange(has_mutation_ended_, true)) return;
     token_.end_mutation();
@@ -83,8 +81,8 @@ class WriteUnlockOperation final : public LockOperation {
   void write_separately() {
     hold_position();
     is_writing_separately_ = true;
-    write_file(
-        core_, open_, lock_.range.first, data_, stability_,
+    client::start_write(
+        core_, token_, open_, lock_.range.first, data_, stability_,
         [self = share(this)](const Result<void>& result) { self->unlock_separately(result); });
   }
 
