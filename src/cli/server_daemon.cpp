@@ -113,6 +113,8 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
   config_.transport.list_members = [this] { return node_->get_member_list(); };
   config_.transport.mount_key.emplace(derive_mount_secret(node_->get_config().secret));
   config_.transport.member_name = config_.node_name;
+  config_.transport.has_other_root_group =
+      node_->get_config().root_group != node_->get_config().name;
 
   // The mount shows the whole namespace, so it starts at the root group.
   const GroupConfig& group = node_->get_config();

@@ -151,6 +151,25 @@ std::map<std::string, FileSecurity> list_private_parents(const Store& store, con
   return parents;
 }
 
+AbandonedVolumes find_abandoned_volumes(const Store& store, const VolumeMap& map,
+                                        const std::string& group) {
+  AbandonedVolumes abandoned;
+  std::vector<uint32_t> local_ids;
+  for (const VolumeEntry& volume : map.volumes) {
+    const auto root = lookup_volume_path(store, volume.path);
+    if (!root || root->volume_id == 0) continue;
+    if (volume.group == group) {
+      local_ids.push_back(root->volume_id);
+    } else if (volume.state >= VolumeState::kLinking) {
+      abandoned.root_ids.insert(root->file_id);
+      abandoned.volume_ids.insert(root->volume_id);
+    }
+  }
+  // IDs were assigned again after the loss of the map.
+  for (const uint32_t volume_id : local_ids) abandoned.volume_ids.erase(volume_id);
+  return abandoned;
+}
+
 std::vector<RemoteVolume> list_remote_volumes(const VolumeMap& map, const std::string& root_group) {
   std::vector<RemoteVolume> remote_volumes;
   for (const VolumeEntry& volume : map.volumes) {

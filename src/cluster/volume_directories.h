@@ -21,6 +21,10 @@ ClusterResult<> restore_referral(Store& store, const VolumeEntry& volume);
 /// The value for `map.parents`. `store` is the root group's.
 std::map<std::string, FileSecurity> list_private_parents(const Store& store, const VolumeMap& map);
 
+/// `store` is that of `group`, which is not the root group.
+AbandonedVolumes find_abandoned_volumes(const Store& store, const VolumeMap& map,
+                                        const std::string& group);
+
 /// The referrals that `root_group` serves.
 std::vector<RemoteVolume> list_remote_volumes(const VolumeMap& map, const std::string& root_group);
 

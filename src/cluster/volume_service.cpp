@@ -278,6 +278,7 @@ void VolumeService::apply_map() {
     server_->set_volume_parents(is_map_current_ ? std::optional{list_enforced_parents(*map_)}
                                                 : std::nullopt);
     server_->set_withheld_paths(std::move(withheld_paths));
+    server_->set_abandoned_volumes(find_abandoned_volumes(*store_, *map_, options_.group.name));
   }
   server_->set_holds_namespace_root(is_root_group());
   is_map_applied_ = true;

@@ -128,7 +128,8 @@ void SocketConnection::announce_primary(const MemberList& list) {
   }
   const uint32_t xid = *std::exchange(awaiting_xid_, std::nullopt);
   lock.unlock();
-  send_record(encode_reply(xid, ReplyHeader{}, list, context_.options.member_name));
+  send_record(encode_reply(xid, ReplyHeader{}, list, context_.options.member_name,
+                           context_.options.has_other_root_group));
 }
 
 std::string_view SocketConnection::take_output_locked() {
@@ -311,7 +312,7 @@ bool SocketConnection::answer_before_admission(std::string_view record) {
   const bool is_member_call = is_nfs_call && list_members && !is_tls_required;
   if (is_member_call && call.procedure == kListMembersProcedure) {
     send_record(encode_reply(prefix.xid, ReplyHeader{}, context_.list_members(),
-                             context_.options.member_name));
+                             context_.options.member_name, context_.options.has_other_root_group));
     return true;
   }
   if (is_member_call && call.procedure == kAwaitPrimaryProcedure) {

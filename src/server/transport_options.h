@@ -58,7 +58,8 @@ struct TransportOptions {
   TransportLimits limits;
   /// Set on the members of a replica group. Runs on an event loop, which sets `is_serving` itself.
   std::function<MemberList()> list_members;
-  std::string member_name;  ///< Set with `list_members`.
+  std::string member_name;            ///< Set with `list_members`.
+  bool has_other_root_group = false;  ///< The group has joined another group's namespace.
   /// A peer with this key, or one of `MountHosts`, needs no certificate and no client rule.
   std::optional<MountKey> mount_key;
   /// For kExchangeDrainsProcedure. Runs on an event loop. Set with `mount_key`, or not at all.

@@ -143,6 +143,12 @@ void NfsServer::set_withheld_paths(std::set<std::string> paths) {
   state_->has_withheld_paths = !state_->withheld_paths.empty();
 }
 
+void NfsServer::set_abandoned_volumes(AbandonedVolumes volumes) {
+  const std::unique_lock lock{state_->volume_mutex};
+  state_->abandoned_volumes = std::move(volumes);
+  state_->has_abandoned_volumes = !state_->abandoned_volumes.root_ids.empty();
+}
+
 std::vector<ParentRestriction> NfsServer::list_parent_restrictions() {
   const std::scoped_lock lock{state_->namespace_mutex};
   return state_->parent_restrictions.list_restrictions(state_->get_lease_time());

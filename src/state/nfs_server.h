@@ -61,6 +61,7 @@ class NfsServer {
   void set_volume_parents(const std::optional<VolumeParents>& parents);
   /// A lookup that would give the filehandle of one of these directories gets NFS4ERR_DELAY.
   void set_withheld_paths(std::set<std::string> paths);
+  void set_abandoned_volumes(AbandonedVolumes volumes);
   /// The changes that wait until the groups below them enforce them. One leaves the list only when
   /// the store has it, or when it will not be made.
   [[nodiscard]] std::vector<ParentRestriction> list_parent_restrictions();

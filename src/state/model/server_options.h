@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -97,6 +98,13 @@ struct RemoteVolume {
   std::vector<std::string> remote_path;  ///< Of the volume's root on `servers`.
   std::vector<std::string> servers;      ///< fs_location4 server strings of one replica group.
   std::string store_id;                  ///< As in that group's MemberList. Empty if unknown.
+};
+
+/// This store's copies of volumes that another group holds now. A lookup of such a root gets
+/// NFS4ERR_MOVED, and a filehandle in it NFS4ERR_STALE.
+struct AbandonedVolumes {
+  std::set<FileId> root_ids;
+  std::set<uint32_t> volume_ids;
 };
 
 }  // namespace rangefs

@@ -155,6 +155,8 @@ struct ServerState {
   absl::btree_set<FileId> referral_ancestor_ids;
   std::set<std::string> withheld_paths;  ///< See `NfsServer::set_withheld_paths`.
   std::atomic<bool> has_withheld_paths = false;
+  AbandonedVolumes abandoned_volumes;
+  std::atomic<bool> has_abandoned_volumes = false;
 
   std::mutex wait_graph_mutex;  ///< Taken with no other mutex held.
   WaitGraph wait_graph;

@@ -13,10 +13,25 @@ NfsResult<FileMetadata> lookup_parent(Compound& compound) {
   return parent;
 }
 
+bool is_abandoned_root(ServerState& server, FileId file_id) {
+  if (!server.has_abandoned_volumes) return false;
+  const std::shared_lock lock{server.volume_mutex};
+  return server.abandoned_volumes.root_ids.contains(file_id);
+}
+
+bool is_in_abandoned_volume(ServerState& server, FileId file_id) {
+  if (!server.has_abandoned_volumes) return false;
+  const auto file = server.store.get_metadata(file_id);
+  const std::shared_lock lock{server.volume_mutex};
+  return server.abandoned_volumes.root_ids.contains(file_id) ||
+         (file && server.abandoned_volumes.volume_ids.contains(file->volume_id));
+}
+
 NfsResult<FileMetadata> lookup_in_current_directory(Compound& compound, std::string_view name) {
   RANGEFS_ASSIGN_OR_RETURN(directory, get_parent_directory(compound, compound.current, name));
   RANGEFS_ASSIGN_OR_RETURN(file, lookup_child(compound, directory.file_id, name));
   RANGEFS_RETURN_IF_ERROR(check_not_withheld(compound.get_server(), directory, file));
+  if (is_abandoned_root(compound.get_server(), file.file_id)) return Failure{Status::kMoved};
   return file;
 }
 
@@ -51,6 +66,7 @@ Status execute_operation(Compound& compound, const nfs::PutFhArgs& args) {
     return Status::kOk;
   }
   RANGEFS_ASSIGN_OR_RETURN(handle, decode_filehandle(compound.get_server(), args.filehandle));
+  if (is_in_abandoned_volume(compound.get_server(), handle.file_id)) return Status::kStale;
   if (const LockedFile state = compound.get_server().files.lock_file_if_present(handle.file_id)) {
     // A file with holders is a regular file that exists, and the next operation needs its state in
     // the processor's cache anyway.

@@ -129,24 +129,30 @@ Status execute_operation(Compound& compound, const nfs::FenceDeadArgs& args) {
            nfs::find_instance_token(name.owner) == args.token;
   };
   if (is_proven_dead(caller.name, caller.principal)) return Status::kInval;
-  bool is_executing = false;
   {
     const std::scoped_lock registry_lock{server.registry_mutex};
+    std::vector<std::shared_ptr<Client>> clients;
     for (const auto& [client_id, client] : server.clients) {
-      if (!is_proven_dead(client->name, client->principal)) continue;
-      if (args.releases_state) {
-        revoke_client(*compound.context, client, RevocationReason::kClientRestarted);
-        continue;
-      }
+      if (nfs::find_instance_token(client->name.owner) != args.token) continue;
+      // Success would tell the caller that this client of the process can change nothing.
+      if (!is_proven_dead(client->name, client->principal)) return Status::kAccess;
+      clients.push_back(client);
+    }
+    // A lock of one client may guard a request of another, so all are fenced before any is revoked.
+    bool is_executing = false;
+    for (const auto& client : clients) {
       fence_client(server, client);
       const std::scoped_lock client_lock{client->mutex};
       is_executing = is_executing || client->executing_count > 0;
     }
+    if (is_executing) return Status::kDelay;
+    if (!args.releases_state) return Status::kOk;
+    for (const auto& client : clients) {
+      revoke_client(*compound.context, client, RevocationReason::kClientRestarted);
+    }
   }
-  if (args.releases_state) {
-    revoke_absent_clients(*compound.context, RevocationReason::kClientRestarted, is_proven_dead);
-  }
-  return is_executing ? Status::kDelay : Status::kOk;
+  revoke_absent_clients(*compound.context, RevocationReason::kClientRestarted, is_proven_dead);
+  return Status::kOk;
 }
 
 Status execute_operation(Compound& compound, const nfs::ListBlockersArgs& args) {
