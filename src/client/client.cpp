@@ -118,9 +118,9 @@ void start_open(Driver& driver, TimePoint now, RequestId id, Result<Location> ta
   if (options.first_lock && options.first_lock->timeout > kNoWait) {
     timeout = std::min(timeout, options.first_lock->timeout);
   }
-  driver.referrals.apply_known_referrals(*target);
+  const uint32_t group_index = driver.referrals.find_group_index(*target);
   FenceStamp stamp;
-  driver.get_core(target->base.group_index).execute(now, [&](CoreState& core) {
+  driver.get_core(group_index).execute(now, [&](CoreState& core) {
     stamp = get_write_fence(core).get_stamp();
     // A first lock guards the change itself, and may be waiting for the unlock that it would delay.
     if ((!options.truncate && options.creation != Creation::kCreateNew) || options.first_lock)
@@ -139,7 +139,7 @@ void start_open(Driver& driver, TimePoint now, RequestId id, Result<Location> ta
           attempt_options.timeout = remaining;
         open_file(core, id, location, attempt_options, std::move(done), stamp);
       };
-  driver.referrals.record_open(now, target->base.group_index);
+  driver.referrals.record_open(now, group_index);
   RoutedCall<OpenReference>::start(
       driver, now,
       {std::move(*target), options.caller, id, timeout, std::move(attempt), std::move(callback)});
@@ -615,10 +615,13 @@ void Client::resume() {
 void Client::call_after(Timeout delay, std::function<void()> action) {
   // As a pending call, it keeps deadlock detection away: `action` may release a lock.
   driver_->call_async<void>(
-      [action = std::move(action)](const Result<void>& /*result*/) { action(); },
+      [action = std::move(action)](const Result<void>& result) {
+        if (result) action();
+      },
       [&](TimePoint now, Callback<void> done) {
         driver_->get_core(0).execute(now, [&](CoreState& core) {
-          core.timers.add_timer(now + delay, [done = std::move(done)] { done({}); });
+          core.timers.add_timer(now + std::min(delay, TimePoint::max() - now),
+                                [done = std::move(done)] { done({}); });
         });
       });
 }

@@ -40,13 +40,18 @@ void call_async(const FilePointer& file, Callback<T> callback, const Start& star
   });
 }
 
-bool may_use_fast_path(const FilePointer& file) {
-  return file && ClientCore::may_lock_locally(*file->open) && !file->driver->is_inherited();
+/// The time for a call in the fast path, or nothing if that is off.
+std::optional<TimePoint> enter_fast_path(const FilePointer& file) {
+  if (!file || !ClientCore::may_lock_locally(*file->open) || file->driver->is_inherited()) {
+    return std::nullopt;
+  }
+  const auto [now, uncounted_time] = file->driver->read_clock();
+  return uncounted_time == Duration::zero() ? std::optional{now} : std::nullopt;
 }
 
 bool try_local_lock(const FilePointer& file, const LockRequest& request) {
-  return may_use_fast_path(file) &&
-         ClientCore::try_local_lock(*file->open, request, BootClock::now());
+  const std::optional<TimePoint> now = enter_fast_path(file);
+  return now && ClientCore::try_local_lock(*file->open, request, *now);
 }
 
 bool try_local_unlock(const FilePointer& file, Range range, LockOwner owner) {
@@ -56,15 +61,36 @@ bool try_local_unlock(const FilePointer& file, Range range, LockOwner owner) {
 
 std::optional<size_t> try_cached_read(const FilePointer& file, uint64_t offset,
                                       std::span<std::byte> buffer) {
-  if (!may_use_fast_path(file)) return std::nullopt;
-  return try_cached_read(*file->open, offset, buffer, BootClock::now());
+  const std::optional<TimePoint> now = enter_fast_path(file);
+  return now ? try_cached_read(*file->open, offset, buffer, *now) : std::nullopt;
 }
 
 std::optional<size_t> try_local_lock_and_read(const FilePointer& file, const LockRequest& request,
                                               std::span<std::byte> buffer) {
-  if (!may_use_fast_path(file)) return std::nullopt;
-  return ClientCore::try_local_lock_and_read(*file->open, request, buffer, BootClock::now());
+  const std::optional<TimePoint> now = enter_fast_path(file);
+  return now ? ClientCore::try_local_lock_and_read(*file->open, request, buffer, *now)
+             : std::nullopt;
 }
+
+/// Encloses an asynchronous call whose callback may run inside it, and may start the next one.
+/// From a small depth on such a call leaves the fast path, so that the driver runs the callback.
+class NestingScope {
+ public:
+  NestingScope() { ++depth_; }
+  ~NestingScope() { --depth_; }
+  NestingScope(const NestingScope&) = delete;
+  NestingScope& operator=(const NestingScope&) = delete;
+
+  /// `file`, or no file if the call must leave the fast path.
+  [[nodiscard]] const FilePointer& filter_file(const FilePointer& file) const {
+    return depth_ <= kMaxDepth ? file : no_file_;
+  }
+
+ private:
+  static constexpr int kMaxDepth = 16;
+  static inline thread_local int depth_ = 0;
+  const FilePointer no_file_;
+};
 
 /// A `start` for the two functions above that calls `function(state, open, arguments...,
 /// callback)`.
@@ -91,7 +117,8 @@ Result<Grantor> File::lock(const LockRequest& request) const {
 }
 
 RequestId File::lock_async(const LockRequest& request, Callback<Grantor> callback) const {
-  if (try_local_lock(open_file_, request)) {
+  const NestingScope scope;
+  if (try_local_lock(scope.filter_file(open_file_), request)) {
     if (callback) callback(Grantor::kLocal);
     return RequestId{};
   }
@@ -110,7 +137,8 @@ Result<void> File::unlock(Range range, LockOwner owner) const {
 }
 
 void File::unlock_async(Range range, LockOwner owner, Callback<void> callback) const {
-  if (try_local_unlock(open_file_, range, owner)) {
+  const NestingScope scope;
+  if (try_local_unlock(scope.filter_file(open_file_), range, owner)) {
     if (callback) callback({});
     return;
   }
@@ -154,7 +182,8 @@ Result<size_t> File::read(uint64_t offset, std::span<std::byte> buffer) const {
 
 void File::read_async(uint64_t offset, std::span<std::byte> buffer,
                       Callback<size_t> callback) const {
-  if (const auto size = try_cached_read(open_file_, offset, buffer)) {
+  const NestingScope scope;
+  if (const auto size = try_cached_read(scope.filter_file(open_file_), offset, buffer)) {
     if (callback) callback(*size);
     return;
   }
@@ -223,7 +252,8 @@ Result<LockedRead> File::lock_and_read(const LockRequest& request,
 
 RequestId File::lock_and_read_async(const LockRequest& request, std::span<std::byte> buffer,
                                     Callback<LockedRead> callback) const {
-  if (const auto size = try_local_lock_and_read(open_file_, request, buffer)) {
+  const NestingScope scope;
+  if (const auto size = try_local_lock_and_read(scope.filter_file(open_file_), request, buffer)) {
     if (callback) callback(LockedRead{Grantor::kLocal, *size});
     return RequestId{};
   }
@@ -370,7 +400,8 @@ std::optional<uint64_t> File::get_change_lease_serial() const {
   if (!open_file_) return std::nullopt;
   const FileState& file = *open_file_->open->file;
   // In this order: a reply's flags are counted before it renews the lease.
-  if (!file.change_notices.has_leases || BootClock::now() >= file.lease.get_deadline()) {
+  const auto [now, uncounted_time] = open_file_->driver->read_clock();
+  if (!file.change_notices.has_leases || now + uncounted_time >= file.lease.get_deadline()) {
     return std::nullopt;
   }
   return file.change_notices.get_lease_serial();
@@ -387,7 +418,9 @@ bool File::is_lost() const { return open_file_ && ClientCore::is_lost(*open_file
 
 std::chrono::nanoseconds File::get_lease_deadline() const {
   if (!open_file_) return {};
-  return ClientCore::get_lease_deadline(*open_file_->open).time_since_epoch();
+  // In this order, a pause that the cores learn of meanwhile is in one of the two.
+  const Duration uncounted_time = open_file_->driver->read_clock().uncounted_time;
+  return ClientCore::get_lease_deadline(*open_file_->open).time_since_epoch() - uncounted_time;
 }
 
 }  // namespace rangefs::client

@@ -50,6 +50,18 @@ bool may_guard_change(const FileState& file, const LocalLocks::Contents& content
          (contents.change_count > 0 && contents.changing_range.overlaps(range));
 }
 
+/// `try_fast_path` for a `change` of the lock table.
+bool change_in_fast_path(FileState& file, const auto& change) {
+  return file.locks.try_fast_path([&](LocalLocks::Contents& contents) {
+    try {
+      return !file.is_client_halted.load(std::memory_order_relaxed) && change(contents);
+    } catch (const std::bad_alloc&) {
+      file.is_client_halted = true;
+      return false;
+    }
+  });
+}
+
 /// Grants `request` if that needs no mutex, and `is_permitted(contents)`.
 bool grant_in_fast_path(OpenInstance& file, const LockRequest& request, TimePoint now,
                         const auto& is_permitted) {
@@ -58,7 +70,7 @@ bool grant_in_fast_path(OpenInstance& file, const LockRequest& request, TimePoin
   FileState& state = *file.file;
   const HeldLock lock{file.resolve_owner(request.owner), *range,
                       request.type == LockType::kShared ? LockKind::kShared : LockKind::kExclusive};
-  return state.locks.try_fast_path([&](LocalLocks::Contents& contents) {
+  return change_in_fast_path(state, [&](LocalLocks::Contents& contents) {
     if (now >= std::min(state.lease.get_deadline(), state.foreign_deadline.load()) ||
         file.is_closed.load(std::memory_order_relaxed) ||
         !contents.delegated.may_grant(lock.range, lock.kind) ||
@@ -143,16 +155,17 @@ std::optional<size_t> ClientCore::try_local_lock_and_read(OpenInstance& file,
 
 bool ClientCore::try_local_unlock(OpenInstance& file, Range range, LockOwner owner, TimePoint now) {
   const auto lock_range = LockRange::from_length(range.offset, range.length);
-  return lock_range && file.file->locks.try_fast_path([&](LocalLocks::Contents& contents) {
-    if (now >= file.file->lease.get_deadline() || file.is_closed.load(std::memory_order_relaxed) ||
-        contents.delegated.get_authority(*lock_range) == Authority::kNone ||
-        may_guard_change(*file.file, contents, *lock_range) ||
-        contents.table.get_lock_count() > contents.lock_quota) {
-      return false;
-    }
-    contents.table.release_lock(file.resolve_owner(owner), *lock_range);
-    return true;
-  });
+  return lock_range && change_in_fast_path(*file.file, [&](LocalLocks::Contents& contents) {
+           if (now >= file.file->lease.get_deadline() ||
+               file.is_closed.load(std::memory_order_relaxed) ||
+               contents.delegated.get_authority(*lock_range) == Authority::kNone ||
+               may_guard_change(*file.file, contents, *lock_range) ||
+               contents.table.get_lock_count() > contents.lock_quota) {
+             return false;
+           }
+           contents.table.release_lock(file.resolve_owner(owner), *lock_range);
+           return true;
+         });
 }
 
 void ClientCore::lock(RequestId id, const OpenReference& file, const LockRequest& request,
@@ -255,6 +268,27 @@ void ClientCore::shut_down(TimePoint now, Callback<void> callback) {
 
 void ClientCore::abort(const Error& error) {
   execute(state_->now, [&](CoreState& core) { core.handle_fatal_error(error); });
+}
+
+void ClientCore::report_halt(TimePoint now) {
+  for (const auto& [handle, file] : state_->files) {
+    file->final_deadline = std::min(now, file->lease.get_deadline());
+    file->is_delegated = false;
+    file->is_lost = true;
+  }
+  try {
+    for (const auto& [handle, file] : state_->files) {
+      state_->effects.report_event(
+          {.type = EventType::kLocksLost,
+           .file = {handle, state_->options.group_index},
+           .lock_count = file->locks.take_contents().table.get_lock_count()});
+    }
+  } catch (const std::bad_alloc&) {  // NOLINT(bugprone-empty-catch): every call reports it too.
+  }
+}
+
+void ClientCore::record_pause(TimePoint now, Duration duration) {
+  execute(now, [&](CoreState& core) { core.session.record_pause(now, duration); });
 }
 
 void ClientCore::set_idle_timeout(Duration timeout) { state_->session.set_idle_timeout(timeout); }

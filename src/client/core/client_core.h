@@ -68,6 +68,10 @@ class ClientCore {
   void shut_down(TimePoint now, Callback<void> callback);
   /// Fails every pending and later operation with `error`, and sends nothing more.
   void abort(const Error& error);
+  /// After `SharedState::is_halted`: marks all files as lost, and reports that if memory allows.
+  void report_halt(TimePoint now);
+  /// `duration` has passed without being counted by the caller's clock.
+  void record_pause(TimePoint now, Duration duration);
 
   /// From now on, after `timeout` with no open file and no request, the core destroys its client
   /// ID and drops the connection. Handles stay valid, and the next operation starts over.

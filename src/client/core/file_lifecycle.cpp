@@ -195,6 +195,7 @@ void fence_client(CoreState& losing_core, nfs::Status status) {
 
 void advance_file(CoreState& core, FileState& file) {
   if (file.final_error) return;
+  free_idle_owners(core);
   advance_delegation(core, file);
   if (!is_unused(file)) advance_ranges(core, file);
   advance_lock_operations(core, file);

@@ -145,6 +145,7 @@ std::optional<size_t> read_in_fast_path(OpenInstance& open, const LocalLocks::Co
     return std::nullopt;
   }
   if (now >= file.lease.get_deadline() || open.is_closed.load(std::memory_order_relaxed) ||
+      file.is_client_halted.load(std::memory_order_relaxed) ||
       contents.delegated.get_authority({offset, end - 1}) == Authority::kNone) {
     return std::nullopt;
   }

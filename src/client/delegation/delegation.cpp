@@ -16,8 +16,6 @@ using nfs::Status;
 
 constexpr Duration kDelegationRequestInterval = 500ms;
 constexpr size_t kMaxUnknownDelegationCount = 256;
-/// About 25 s of retries while this client's own closing state denies a transferred lock.
-constexpr uint32_t kMaxTransferRetryCount = 200;
 
 class ReturnRequest final : public Request {
  public:

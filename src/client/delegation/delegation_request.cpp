@@ -32,6 +32,19 @@ void DelegationRequest::handle_reply(Reply& reply) {
   handle_results(reply);
 }
 
+void DelegationRequest::retry_or_lose_file(nfs::Status status) {
+  // The operation was executed. As after the loss of a session, it can be repeated.
+  if (status == nfs::Status::kRepTooBigToCache && !std::exchange(is_idempotent, true)) {
+    may_have_executed = true;
+    return core_.session.submit(shared_from_this());
+  }
+  if (is_transient(status) ||
+      (status == nfs::Status::kNoSpc && retry_count < kMaxTransferRetryCount)) {
+    return core_.session.retry_later(shared_from_this());
+  }
+  core_.lose_file(*file_, status);
+}
+
 void DelegationRequest::submit_when_writes_stable() {
   call_when_writes_stable(core_, [self = share(this)] {
     if (self->file_->final_error || self->epoch_ != self->core_.session.get_epoch()) return;

@@ -5,6 +5,10 @@
 
 namespace rangefs::client {
 
+/// About 25 s of retries while state that this client is releasing makes the server refuse a
+/// transferred lock.
+inline constexpr uint32_t kMaxTransferRetryCount = 200;
+
 /// A request on behalf of a file's delegation. One is pending at a time, and a restart cancels it.
 /// It starts with the HAND_OVER of an unconfirmed handoff.
 class DelegationRequest : public Request {
@@ -35,10 +39,7 @@ class DelegationRequest : public Request {
     file_->delegation.set_busy(false);
     core_.schedule_advance(*file_);
   }
-  void retry_or_lose_file(nfs::Status status) {
-    if (is_transient(status)) return core_.session.retry_later(shared_from_this());
-    core_.lose_file(*file_, status);
-  }
+  void retry_or_lose_file(nfs::Status status);
 
   CoreState& core_;
   FileReference file_;

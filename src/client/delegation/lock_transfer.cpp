@@ -31,6 +31,7 @@ nfs::LockTransferArgs LockTransfer::take_next_locks(CoreState& core, FileState& 
     if (encoded_owners_.empty() || encoded_owners_.back() != lock.owner) {
       if (encoded_owners_.size() == kMaxOwnerCount) break;
       encoded_owners_.push_back(lock.owner);
+      if (!file.owners.contains(lock.owner)) ++core.transferred_owner_count;
       args.owners.push_back({get_or_add_owner(core, file, lock.owner).name});
       const auto remaining = std::span{locks_}.first(max_end_index).subspan(end_index_);
       const auto end = std::ranges::upper_bound(remaining, lock.owner, {}, &HeldLock::owner);

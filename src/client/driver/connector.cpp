@@ -1,5 +1,8 @@
 #include "client/driver/connector.h"
 
+#include <fcntl.h>
+#include <sys/socket.h>
+
 #include <algorithm>
 #include <map>
 #include <random>
@@ -36,7 +39,8 @@ constexpr Duration kMaxStatelessRefreshInterval = 32s;
 /// The TCP handshakes of one `Connector::connect` that have not finished.
 class PendingHandshakes {
  public:
-  explicit PendingHandshakes(HostResolver& resolver) : resolver_(resolver) {}
+  PendingHandshakes(HostResolver& resolver, const std::atomic<bool>& is_cancelled)
+      : resolver_(resolver), is_cancelled_(is_cancelled) {}
 
   /// Starts or continues the handshake with `endpoint`. Fails with EINPROGRESS at `wait_end_time`,
   /// and with ETIMEDOUT at the `deadline` of the call that started it.
@@ -45,11 +49,18 @@ class PendingHandshakes {
     const std::string key = format_endpoint(endpoint);
     auto entry = entries_.find(key);
     if (entry == entries_.end()) {
-      PendingConnection started{endpoint, resolver_.resolve_addresses(endpoint, deadline)};
+      PendingConnection started{endpoint,
+                                resolver_.resolve_addresses(endpoint, deadline, &is_cancelled_)};
       entry = entries_.try_emplace(key, std::move(started), deadline).first;
     }
     auto& [connection, first_deadline] = entry->second;
-    auto socket = connection.wait_for_socket(std::min(wait_end_time, first_deadline));
+    const TimePoint end_time = std::min(wait_end_time, first_deadline);
+    NetResult<UniqueFd> socket;
+    do {
+      socket = connection.wait_for_socket(
+          std::min(end_time, BootClock::now() + kCancellationCheckInterval));
+    } while (!socket && socket.error().error_number == ETIMEDOUT && !is_cancelled_ &&
+             BootClock::now() < end_time);
     if (!socket && socket.error().error_number == ETIMEDOUT && wait_end_time < first_deadline) {
       socket.error().error_number = EINPROGRESS;
     } else {
@@ -60,6 +71,7 @@ class PendingHandshakes {
 
  private:
   HostResolver& resolver_;
+  const std::atomic<bool>& is_cancelled_;
   std::map<std::string, std::pair<PendingConnection, TimePoint>> entries_;
 };
 
@@ -68,16 +80,35 @@ class PendingHandshakes {
 Connector::Connector(std::vector<Endpoint> endpoints, std::optional<TlsSettings> tls)
     : tls_(std::move(tls)), addresses_(std::move(endpoints)) {}
 
+NetResult<ServerStream> Connector::greet_interruptibly(const Endpoint& endpoint, UniqueFd socket,
+                                                       TimePoint deadline) {
+  std::unique_lock lock{mutex_};
+  if (is_cancelled_) return make_net_error(ECANCELED, "the client was shut down");
+  // At the descriptor limit, `cancel` waits for `deadline` instead.
+  greeting_socket_.reset(fcntl(socket.get(), F_DUPFD_CLOEXEC, 0));
+  lock.unlock();
+  NetResult<ServerStream> server = greet_server(endpoint, std::move(socket), tls_, deadline);
+  lock.lock();
+  greeting_socket_.reset();
+  if (server && selection_) selection_->record_answer(*server);
+  return server;
+}
+
 NetResult<ServerStream> Connector::open_stream(const Endpoint& endpoint, NetResult<UniqueFd> socket,
                                                TimePoint deadline) {
   if (!socket) return tl::make_unexpected(socket.error());
-  NetResult<ServerStream> server = greet_server(endpoint, std::move(*socket), tls_, deadline);
+  NetResult<ServerStream> server = greet_interruptibly(endpoint, std::move(*socket), deadline);
   if (!server) return server;
   const MemberList* list = server->members ? &*server->members : nullptr;
   const std::lock_guard lock{mutex_};
   const bool is_member = addresses_.record_answer(endpoint, list, server->has_mount_key);
   if (is_member && (list == nullptr || list->is_serving)) return server;
   reset_at_close(server->stream);
+  if (!is_member && has_selected_store_ && list != nullptr && list->is_serving) {
+    return make_net_error(
+        EACCES, fmt::format("{}: the server has another store; waiting for the previous one",
+                            format_endpoint(endpoint)));
+  }
   return make_net_error(ECONNREFUSED,
                         fmt::format("{}: the server is not {}", format_endpoint(endpoint),
                                     is_member ? "the primary of its replica group"
@@ -143,7 +174,7 @@ Result<ServerStream> Connector::connect(
   Duration pause = last_connect_time_ + kMinConnectInterval - start_time;
   Error error{.code = ErrorCode::kConnectionFailed};
   std::set<std::string> reported_messages;
-  PendingHandshakes handshakes{resolver_};
+  PendingHandshakes handshakes{resolver_, is_cancelled_};
   for (size_t attempt_count = 1; sleep_for(pause); ++attempt_count) {
     const std::vector<Endpoint> endpoints = list_candidates();
     if (next_index_ % endpoints.size() == last_index_ && BootClock::now() < skip_end_time_.load()) {
@@ -194,6 +225,49 @@ Result<ServerStream> Connector::connect(
   return tl::make_unexpected(std::move(error));
 }
 
+void Connector::complete_selection(TimePoint deadline) {
+  PendingHandshakes handshakes{resolver_, is_cancelled_};
+  for (const Endpoint& endpoint : get_endpoints()) {
+    if (selection_->has_answer(endpoint) || selection_->is_decided()) continue;
+    const TimePoint end_time = std::min(
+        deadline, BootClock::now() + (selection_->select_store() ? kMinAttemptTimeout
+                                                                 : kMinStatelessAttemptTimeout));
+    const NetResult<ServerStream> server =
+        handshakes.wait_for_socket(endpoint, end_time, end_time).and_then([&](UniqueFd socket) {
+          return greet_interruptibly(endpoint, std::move(socket), end_time);
+        });
+    if (server) reset_at_close(server->stream);
+  }
+}
+
+Result<ServerStream> Connector::connect_and_select_store(TimePoint deadline) {
+  do {
+    selection_.emplace(get_endpoints());
+    Result<ServerStream> server = connect(deadline, /*has_state=*/false);
+    if (!server) return server;
+    const std::string found_id = server->members ? server->members->store_id : "";
+    std::optional<std::string> store_id = found_id;
+    // No other machine can take over a Unix socket.
+    if (!server->endpoint.is_unix()) {
+      complete_selection(deadline);
+      store_id = selection_->select_store();
+    }
+    if (!store_id || (store_id->empty() && !found_id.empty())) continue;
+    selection_.reset();
+    set_expected_store_id(*store_id);
+    has_selected_store_ = !store_id->empty();
+    while (server && !store_id->empty() &&
+           (!server->members || server->members->store_id != *store_id)) {
+      server = connect(deadline, /*has_state=*/false);
+      if (BootClock::now() >= deadline) break;
+    }
+    return server;
+  } while (sleep_for(kMaxPause) && BootClock::now() < deadline);
+  return tl::make_unexpected(
+      Error{.code = ErrorCode::kConnectionFailed,
+            .detail = "the addresses do not lead to one replica group; list its current members"});
+}
+
 bool Connector::sleep_for(Duration duration) {
   std::unique_lock lock{mutex_};
   const auto is_ended = [this] { return is_cancelled_ || is_suspended_; };
@@ -234,6 +308,7 @@ std::string Connector::get_expected_store_id() {
 void Connector::cancel() {
   const std::lock_guard lock{mutex_};
   is_cancelled_ = true;
+  if (greeting_socket_) shutdown(greeting_socket_.get(), SHUT_RDWR);
   cancellation_.notify_all();
 }
 

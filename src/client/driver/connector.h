@@ -9,6 +9,7 @@
 #include "client/driver/group_addresses.h"
 #include "client/driver/host_resolver.h"
 #include "client/driver/server_greeting.h"
+#include "client/driver/store_selection.h"
 #include "rangefs/error.h"
 
 namespace rangefs::client {
@@ -29,6 +30,9 @@ class Connector {
       TimePoint deadline, bool has_state,
       const std::function<void(const std::string&)>& on_protocol_error = {},
       const std::function<void()>& on_long_outage = {});
+  /// The first `connect` to addresses that come without a store ID. It takes the store from a
+  /// StoreSelection, and expects that one from then on.
+  [[nodiscard]] Result<ServerStream> connect_and_select_store(TimePoint deadline);
   /// Until `time`, `connect` tries only the other endpoints, if there are any. An attempt at a
   /// silent server would delay them by its whole timeout. Thread-safe.
   void skip_last_endpoint_until(TimePoint time) { skip_end_time_ = time; }
@@ -60,6 +64,11 @@ class Connector {
   /// no member list.
   NetResult<ServerStream> open_stream(const Endpoint& endpoint, NetResult<UniqueFd> socket,
                                       TimePoint deadline);
+  /// `greet_server`, which `cancel` interrupts.
+  NetResult<ServerStream> greet_interruptibly(const Endpoint& endpoint, UniqueFd socket,
+                                              TimePoint deadline);
+  /// Asks the configured addresses until `selection_` is decided.
+  void complete_selection(TimePoint deadline);
   /// The index of a configured Unix socket that may lead to the server at `endpoint`. Requires the
   /// mutex.
   [[nodiscard]] std::optional<size_t> find_preferred_socket(const Endpoint& endpoint) const;
@@ -69,6 +78,8 @@ class Connector {
 
   std::optional<TlsSettings> tls_;
   HostResolver resolver_;
+  std::optional<StoreSelection> selection_;  // During `connect_and_select_store`.
+  bool has_selected_store_ = false;
   std::atomic<size_t> next_index_ = 0;
   TimePoint last_connect_time_;
   std::atomic<size_t> last_index_ = 0;
@@ -77,7 +88,8 @@ class Connector {
   std::mutex mutex_;
   GroupAddresses addresses_;
   std::condition_variable cancellation_;
-  bool is_cancelled_ = false;
+  UniqueFd greeting_socket_;  // A duplicate, for `cancel`.
+  std::atomic<bool> is_cancelled_ = false;
   bool is_suspended_ = false;
 };
 

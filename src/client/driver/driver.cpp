@@ -1,6 +1,6 @@
 #include "client/driver/driver.h"
 
-#include <fcntl.h>
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <sys/eventfd.h>
 #include <sys/fsuid.h>
@@ -43,7 +43,8 @@ constexpr Duration kBackgroundConnectTimeout = 500ms;
 constexpr size_t kReceiveBufferSize = 2 * (kRecordMarkerSize + kMaxRecordSize);
 constexpr size_t kMaxReceiveSize = kReceiveBufferSize / 2;
 constexpr size_t kMaxNameSize = 256;
-/// Keeps a steady stream of callbacks from capturing an application's thread.
+/// Keeps a steady stream of callbacks from capturing an application's thread, or from keeping the
+/// background thread away from the sockets and the timer.
 constexpr int kMaxCallerBatchCount = 4;
 constexpr uint64_t kMaxOvertakingCount = 2;
 
@@ -80,7 +81,17 @@ bool is_current_user(uid_t user_id) {
   return geteuid() == user_id && static_cast<uid_t>(setfsuid(static_cast<uid_t>(-1))) == user_id;
 }
 
-CoreOptions make_core_options(const ClientOptions& options, const InstanceFile* instance_file,
+/// Returns false if an allocation of `action` fails.
+bool has_enough_memory(absl::FunctionRef<void()> action) {
+  try {
+    action();
+    return true;
+  } catch (const std::bad_alloc&) {
+    return false;
+  }
+}
+
+CoreOptions make_core_options(const ClientOptions& options, InstanceFile* instance_file,
                               uint64_t process_secret) {
   std::array<char, HOST_NAME_MAX + 1> host_name{};
   gethostname(host_name.data(), host_name.size() - 1);
@@ -91,7 +102,7 @@ CoreOptions make_core_options(const ClientOptions& options, const InstanceFile* 
   const std::string_view name =
       options.name.empty() ? program_invocation_short_name : options.name.c_str();
   const std::string token =
-      instance_file != nullptr ? instance_file->get_token() : fmt::format("{:016x}", instance_id);
+      instance_file != nullptr ? instance_file->add_client() : fmt::format("{:016x}", instance_id);
   return {.client_owner = fmt::format("{} on {} pid {} {}", name.substr(0, kMaxNameSize),
                                       host_name.data(), getpid(), token),
           .verifier = instance_id,
@@ -127,8 +138,7 @@ struct Driver::Connection {
   bool is_sending = false;  // A thread owns the next two members, without the mutex.
   std::string unsent_output;
   size_t sent_size = 0;
-  /// While the socket is full, a duplicate of it that is watched for EPOLLOUT.
-  UniqueFd blocked_socket;
+  bool is_blocked = false;  // The socket is full.
 };
 
 struct Driver::Channel final : CoreEffects {
@@ -156,6 +166,11 @@ struct Driver::Channel final : CoreEffects {
   [[nodiscard]] bool has_user_changed() const override {
     return connection && connection->user_id != driver.initial_user_id_;
   }
+  [[nodiscard]] bool is_expected_store(std::string_view server_scope) override {
+    const std::string store_id = connector.get_expected_store_id();
+    return store_id.empty() || store_id == absl::BytesToHexString(std::string{server_scope});
+  }
+
   [[nodiscard]] bool expects_failover_notice() const override {
     return standbys.has_all_standbys();
   }
@@ -242,7 +257,7 @@ struct Driver::Channel final : CoreEffects {
 Driver::Driver(ClientOptions options, DetectionLink detection)
     : options_(std::move(options)),
       detection_(detection),
-      instance_file_(options_.serves_other_processes ? nullptr : InstanceFile::create()),
+      instance_file_(options_.serves_other_processes ? nullptr : InstanceFile::get_or_create()),
       core_options_(make_core_options(options_, instance_file_.get(), detection.process_secret)) {
   static std::once_flag registration_flag;
   std::call_once(registration_flag,
@@ -254,14 +269,69 @@ tl::unexpected<Error> Driver::make_inherited_error() {
       Error{.code = ErrorCode::kShutDown, .detail = "the client was inherited through fork"});
 }
 
-Driver::~Driver() = default;
+Driver::~Driver() {
+  async_calls_.clear_and_dispose([](PendingCall* call) { call->discard_call(); });
+}
+
+void Driver::run_or_halt(Lock& lock, absl::FunctionRef<void()> action) {
+  const auto cancellation_guard = defer_cancellation();
+  try {
+    action();
+  } catch (const std::bad_alloc&) {
+    core_options_.shared_state->is_halted = true;
+    if (!lock.owns_lock()) lock.lock();
+  }
+  if (is_halted()) halt_client(lock);
+}
+
+void Driver::halt_client(Lock& lock) {
+  // Only the end of this process fences the processes that it serves.
+  RANGEFS_CHECK(!options_.serves_other_processes && "out of memory");
+  if (!std::exchange(is_halt_reported_, true)) {
+    for (const auto& channel : channels_) {
+      channel->connector.cancel();
+      channel->standbys.close_all();
+      detach_connection(*channel);
+      channel->core.report_halt(BootClock::now());
+    }
+  }
+  const Error error{.code = ErrorCode::kShutDown, .detail = "out of memory"};  // Not allocated.
+  while (!blocking_calls_.empty()) blocking_calls_.front().fail_call(error);
+  progress_.notify_all();
+  // Otherwise that thread comes here afterwards.
+  if (dispatching_thread_ != std::thread::id{}) return;
+  while (!deferred_actions_.empty() || !async_calls_.empty()) {
+    run_deferred_actions(lock);
+    if (async_calls_.empty()) continue;
+    PendingCall& call = async_calls_.front();
+    call.unlink();
+    dispatching_thread_ = std::this_thread::get_id();
+    lock.unlock();
+    has_enough_memory([&] { call.fail_call(error); });
+    lock.lock();
+    dispatching_thread_ = {};
+  }
+}
+
+TimePoint Driver::update_clock() {
+  const auto [now, uncounted_time] = pause_detector_.take_reading();
+  if (uncounted_time == Duration::zero()) return now;
+  for (const auto& channel : channels_) channel->core.record_pause(now, uncounted_time);
+  return now;
+}
 
 Result<std::shared_ptr<Driver>> Driver::create(ClientOptions options, DetectionLink detection) {
   // A forked child cannot destroy the parent's threads, so it leaves the object alone.
   std::shared_ptr<Driver> driver{new Driver{std::move(options), detection}, [](Driver* unused) {
                                    if (!unused->is_inherited()) delete unused;
                                  }};
-  if (auto started = driver->start(); !started) {
+  const auto cancellation_guard = defer_cancellation();
+  Result<void> started;
+  if (!has_enough_memory([&] { started = driver->start(); }) || driver->is_halted()) {
+    driver->core_options_.shared_state->is_halted = true;
+    started = tl::make_unexpected(make_errno_error(ENOMEM));
+  }
+  if (!started) {
     driver->shut_down();
     return tl::make_unexpected(std::move(started.error()));
   }
@@ -292,7 +362,7 @@ Result<void> Driver::start() {
   const TimePoint now = BootClock::now();
   const TimePoint deadline = now + std::min<Duration>(options_.connect_timeout, 24h * 365);
   Channel& channel = add_channel(std::move(*endpoints));
-  Result<ServerStream> stream = channel.connector.connect(deadline, /*has_state=*/false);
+  Result<ServerStream> stream = channel.connector.connect_and_select_store(deadline);
   if (!stream) return tl::make_unexpected(stream.error());
 
   Lock lock{mutex_};
@@ -329,31 +399,35 @@ Result<void> Driver::start() {
 
 void Driver::shut_down() {
   if (is_inherited()) return;
+  const auto cancellation_guard = defer_cancellation();
   std::call_once(shutdown_flag_, [this] {
     Lock lock{mutex_};
     const TimePoint start_time = BootClock::now();
     is_shutting_down_ = true;
     size_t pending_count = channels_.size();
-    if (background_thread_.joinable()) {
+    run_or_halt(lock, [&] {
+      if (!background_thread_.joinable()) return;
       for (const auto& channel : channels_) {
         channel->core.shut_down(start_time, [&](const Result<void>&) { --pending_count; });
       }
       wait_until(
           lock, [&] { return pending_count == 0; },
           [&] { return std::max(start_time, shutdown_progress_time_) + kShutdownTimeout; });
-    }
+    });
     // Otherwise the file stays, so that a successor can release what is left at a server.
     if (instance_file_ && (pending_count == 0 || !background_thread_.joinable())) {
-      instance_file_->remove_file();
+      instance_file_->record_clean_exit();
     }
     is_stopping_ = true;
-    for (const auto& channel : channels_) {
-      channel->core.abort({.code = ErrorCode::kShutDown});
-      channel->connector.cancel();
-      channel->standbys.close_all();
-      detach_connection(*channel);
-    }
-    apply_effects(lock);
+    run_or_halt(lock, [&] {
+      for (const auto& channel : channels_) {
+        channel->core.abort({.code = ErrorCode::kShutDown});
+        channel->connector.cancel();
+        channel->standbys.close_all();
+        detach_connection(*channel);
+      }
+      apply_effects(lock);
+    });
     // The deadlock detector's thread may be running callbacks, and the caller cannot join it.
     while (dispatching_thread_ != std::thread::id{}) progress_.wait_for(lock, 1ms);
     instance_file_.reset();
@@ -372,7 +446,7 @@ bool Driver::wait_until(Lock& lock, absl::FunctionRef<bool()> is_done,
   apply_effects(lock);
   while (!is_done()) {
     const Duration remaining = get_deadline() - BootClock::now();
-    if (remaining <= Duration::zero()) return false;
+    if (remaining <= Duration::zero() || is_halted()) return false;
     progress_.wait_for(lock, remaining);
   }
   return true;
@@ -395,7 +469,21 @@ ClientCore& Driver::get_core(uint32_t group_index) {
 Result<uint32_t> Driver::find_or_add_group(const Referral& referral) {
   auto endpoints = parse_location_servers(referral.servers);
   if (!endpoints) return tl::make_unexpected(endpoints.error());
-  return find_or_add_channel(referral.store_id, std::move(*endpoints));
+  for (const auto& channel : channels_) {
+    const std::string known_id = get_store_id(channel->index);
+    if (!known_id.empty() && !referral.store_id.empty() && known_id != referral.store_id) continue;
+    const std::vector<Endpoint> known = channel->connector.get_endpoints();
+    if (std::ranges::find_first_of(known, *endpoints) != known.end()) return channel->index;
+  }
+  return add_channel_for_store(referral.store_id, std::move(*endpoints));
+}
+
+std::string Driver::get_store_id(uint32_t group_index) {
+  const std::string store_id = channels_[group_index]->connector.get_expected_store_id();
+  const Session& session = core_options_.shared_state->cores[group_index]->session;
+  return store_id.empty() && session.is_server_rangefs()
+             ? absl::BytesToHexString(session.get_server_scope())
+             : store_id;
 }
 
 std::optional<ProcessExitProof> Driver::verify_process_exit(std::string_view name) {
@@ -405,15 +493,15 @@ std::optional<ProcessExitProof> Driver::verify_process_exit(std::string_view nam
                          .has_bounded_changes = contents->has_bounded_changes};
   if (contents->groups.size() <= 1) return proof;
   for (const InstanceFile::Group& group : contents->groups) {
-    const auto& cores = core_options_.shared_state->cores;
-    const auto known = std::ranges::find_if(cores, [&](const CoreState* core) {
-      return core->session.get_server_scope() == group.server_scope;
-    });
+    // The group may have moved since, and another one may have its addresses.
+    const std::string store_id = absl::BytesToHexString(group.server_scope);
+    const auto known = std::ranges::find_if(
+        channels_, [&](const auto& channel) { return get_store_id(channel->index) == store_id; });
     const Result<uint32_t> index =
-        known != cores.end()
-            ? (*known)->options.group_index
+        known != channels_.end()
+            ? (*known)->index
             : parse_addresses(group.addresses)
-                  .and_then(std::bind_front(&Driver::find_or_add_channel, this, std::string{}));
+                  .and_then(std::bind_front(&Driver::add_channel_for_store, this, store_id));
     if (!index) return std::nullopt;
     proof.group_indexes.push_back(*index);
   }
@@ -421,17 +509,8 @@ std::optional<ProcessExitProof> Driver::verify_process_exit(std::string_view nam
   return proof;
 }
 
-Result<uint32_t> Driver::find_or_add_channel(const std::string& store_id,
-                                             std::vector<Endpoint> endpoints) {
-  for (const auto& channel : channels_) {
-    const std::string known_id = channel->connector.get_expected_store_id();
-    if (!known_id.empty() && !store_id.empty() && known_id != store_id) continue;
-    const std::vector<Endpoint> known = channel->connector.get_endpoints();
-    if (std::find_first_of(known.begin(), known.end(), endpoints.begin(), endpoints.end()) !=
-        known.end()) {
-      return channel->index;
-    }
-  }
+Result<uint32_t> Driver::add_channel_for_store(const std::string& store_id,
+                                               std::vector<Endpoint> endpoints) {
   if (is_shutting_down_) return tl::make_unexpected(Error{.code = ErrorCode::kShutDown});
   Channel& channel = add_channel(std::move(endpoints));
   channel.connector.set_expected_store_id(store_id);
@@ -512,19 +591,39 @@ void Driver::switch_to_new_primary(Channel& channel) {
 }
 
 bool Driver::watch_for_receiver(const Channel& channel) const {
-  return watch_descriptor(get_receiver_epoll(), channel.connection->stream.get_descriptor(),
-                          EPOLLIN | EPOLLEXCLUSIVE, channel.index);
+  const int socket = channel.connection->stream.get_descriptor();
+  const uint32_t output_event = channel.connection->is_blocked ? uint32_t{EPOLLOUT} : 0;
+  if (!loop_) {
+    return watch_descriptor(background_epoll_.get(), socket,
+                            EPOLLIN | EPOLLEXCLUSIVE | output_event, channel.index);
+  }
+  return watch_descriptor(loop_->epoll, socket, EPOLLIN | EPOLLEXCLUSIVE, channel.index) &&
+         (output_event == 0 ||
+          watch_descriptor(background_epoll_.get(), socket, output_event, channel.index));
+}
+
+void Driver::unwatch_for_receiver(const Connection& connection) const {
+  const int socket = connection.stream.get_descriptor();
+  if (loop_) unwatch_descriptor(loop_->epoll, socket);
+  if (!loop_ || connection.is_blocked) unwatch_descriptor(background_epoll_.get(), socket);
+}
+
+// An exclusive registration cannot be modified.
+bool Driver::set_blocked(const Channel& channel, bool is_blocked) const {
+  unwatch_for_receiver(*channel.connection);
+  channel.connection->is_blocked = is_blocked;
+  return watch_for_receiver(channel);
 }
 
 void Driver::set_event_loop(std::optional<LoopLink> loop) {
   Lock lock{mutex_};
-  const int previous_epoll = get_receiver_epoll();
   apply_effects(lock);
+  for (const auto& channel : channels_) {
+    if (channel->connection) unwatch_for_receiver(*channel->connection);
+  }
   loop_ = loop;
   for (const auto& channel : channels_) {
-    if (!channel->connection) continue;
-    unwatch_descriptor(previous_epoll, channel->connection->stream.get_descriptor());
-    if (watch_for_receiver(*channel)) continue;
+    if (!channel->connection || watch_for_receiver(*channel)) continue;
     detach_connection(*channel);
     channel->core.handle_disconnect(BootClock::now());
   }
@@ -534,7 +633,7 @@ void Driver::set_event_loop(std::optional<LoopLink> loop) {
 
 bool Driver::run_loop_iteration(std::span<const epoll_event> events) {
   Lock lock{mutex_};
-  handle_events(lock, events);
+  run_or_halt(lock, [&] { handle_events(lock, events); });
   return std::ranges::any_of(
       channels_, [](const auto& channel) { return channel->core.has_calls_in_flight(); });
 }
@@ -543,35 +642,35 @@ void Driver::detach_connection(Channel& channel) {
   const std::shared_ptr<Connection> connection = std::move(channel.connection);
   if (!connection) return;
   unwatch_descriptor(caller_epoll_.get(), connection->stream.get_descriptor());
-  unwatch_descriptor(get_receiver_epoll(), connection->stream.get_descriptor());
-  if (connection->blocked_socket) {
-    unwatch_descriptor(background_epoll_.get(), connection->blocked_socket.get());
-  }
+  unwatch_for_receiver(*connection);
   connection->stream.shut_down();
 }
 
 void Driver::reconnect_channel(Channel& channel, bool has_state, TimePoint deadline) {
   const auto report_error = [&](const std::string& message) {
     Lock lock{mutex_};
-    if (is_stopping_) return;
+    if (is_stopping_ || is_halted()) return;
     channel.report_event({.file = {.group_index = channel.index}, .detail = message});
     // The background thread runs the event, so that this one keeps trying.
     arm_timer(TimePoint{});
   };
   // The group may have moved to other addresses since they were listed.
   const auto refresh_addresses = [&] {
-    const Lock lock{mutex_};
+    Lock lock{mutex_};
     if (is_shutting_down_ || channel.index == 0) return;
-    referrals.refresh_group_servers(BootClock::now(), channel.index);
+    run_or_halt(lock, [&] { referrals.refresh_group_servers(BootClock::now(), channel.index); });
     arm_timer(TimePoint{});
   };
-  Result<ServerStream> stream =
-      channel.connector.connect(deadline, has_state, report_error, refresh_addresses);
-  Lock lock{mutex_};
-  channel.is_connecting = false;
-  if (is_stopping_) return;
-  if (stream && !channel.connection) attach_connection(channel, std::move(*stream));
-  apply_effects(lock);
+  Lock lock{mutex_, std::defer_lock};
+  run_or_halt(lock, [&] {
+    Result<ServerStream> stream =
+        channel.connector.connect(deadline, has_state, report_error, refresh_addresses);
+    lock.lock();
+    channel.is_connecting = false;
+    if (is_stopping_ || is_halted()) return;
+    if (stream && !channel.connection) attach_connection(channel, std::move(*stream));
+    apply_effects(lock);
+  });
 }
 
 TimePoint Driver::ensure_connection(Channel& channel) {
@@ -616,7 +715,7 @@ void Driver::wait_for_completion(Lock& lock, Waiter& waiter) {
   RANGEFS_CHECK(dispatching_thread_ != std::this_thread::get_id() &&
                 "a callback must not make a blocking call");
   apply_effects(lock);
-  if (waiter.is_done) return;
+  if (waiter.is_done || is_halted()) return;
   if (polling_waiter_ == nullptr) {
     polling_waiter_ = &waiter;
     polling_thread_ = std::this_thread::get_id();
@@ -667,10 +766,12 @@ void Driver::poll_events(Lock& lock, int epoll) {
   lock.unlock();
   const std::span<const epoll_event> events = wait_for_epoll(epoll, buffer, /*may_block=*/true);
   lock.lock();
-  handle_events(lock, events);
+  run_or_halt(lock, [&] { handle_events(lock, events); });
 }
 
 void Driver::handle_events(Lock& lock, std::span<const epoll_event> events) {
+  if (is_halted()) return;
+  update_clock();
   bool is_timer_due = false;
   for (const epoll_event& event : events) {
     const uint32_t index = event.data.u32;
@@ -680,10 +781,9 @@ void Driver::handle_events(Lock& lock, std::span<const epoll_event> events) {
     }
     if (index >= channels_.size()) continue;
     Channel& channel = *channels_[index];
-    if ((event.events & EPOLLOUT) != 0 && channel.connection &&
-        channel.connection->blocked_socket) {
-      unwatch_descriptor(background_epoll_.get(), channel.connection->blocked_socket.get());
-      channel.connection->blocked_socket.reset();
+    if ((event.events & EPOLLOUT) != 0 && channel.connection && channel.connection->is_blocked &&
+        !set_blocked(channel, false)) {
+      channel.handle_connection_failure(BootClock::now());
     }
     if (event.events != EPOLLOUT) receive_records(lock, channel);
   }
@@ -705,15 +805,17 @@ bool Driver::poll_replies() {
   Lock lock{mutex_};
   bool was_waiting = false;
   // Not through an epoll set: that could take an edge that is meant for another thread.
-  for (size_t index = 0; index < channels_.size(); ++index) {
-    if (!channels_[index]->core.has_calls_in_flight()) continue;
-    was_waiting = true;
-    receive_records(lock, *channels_[index]);
-  }
-  if (!was_waiting) return false;
-  apply_effects(lock);
-  progress_.notify_all();
-  return true;
+  run_or_halt(lock, [&] {
+    for (size_t index = 0; index < channels_.size() && !is_halted(); ++index) {
+      if (!channels_[index]->core.has_calls_in_flight()) continue;
+      was_waiting = true;
+      receive_records(lock, *channels_[index]);
+    }
+    if (!was_waiting) return;
+    apply_effects(lock);
+    progress_.notify_all();
+  });
+  return was_waiting;
 }
 
 void Driver::receive_records(Lock& lock, Channel& channel) {
@@ -731,7 +833,7 @@ void Driver::receive_records(Lock& lock, Channel& channel) {
     std::string_view record;
     auto outcome = connection->assembler.take_record(input, record);
     lock.lock();
-    const TimePoint now = BootClock::now();
+    const TimePoint now = update_clock();
     if (size.value_or(0) > 0) {
       last_receive_time_ = now;
       if (is_shutting_down_ && channel.core.awaits_shutdown_progress())
@@ -762,7 +864,7 @@ void Driver::send_output(Lock& lock, Channel& channel) {
   }
   const std::shared_ptr<Connection> reference = channel.connection;
   Connection& connection = *reference;
-  while (!connection.blocked_socket) {
+  while (!connection.is_blocked && !is_halted()) {
     if (connection.sent_size == connection.unsent_output.size()) {
       if (connection.output.empty() && !connection.stream.has_buffered_output()) return;
       connection.unsent_output.clear();
@@ -779,38 +881,42 @@ void Driver::send_output(Lock& lock, Channel& channel) {
     bool is_usable = size.has_value();
     connection.sent_size += size.value_or(0);
     if (is_usable && (*size < bytes.size() || connection.stream.has_buffered_output())) {
-      connection.blocked_socket.reset(
-          fcntl(connection.stream.get_descriptor(), F_DUPFD_CLOEXEC, 0));
-      is_usable = watch_descriptor(background_epoll_.get(), connection.blocked_socket.get(),
-                                   EPOLLOUT, channel.index);
+      is_usable = set_blocked(channel, true);
     }
     if (!is_usable) return channel.handle_connection_failure(BootClock::now());
   }
 }
 
+void Driver::run_deferred_actions(Lock& lock) {
+  dispatching_thread_ = std::this_thread::get_id();
+  auto actions = std::exchange(deferred_actions_, {});
+  lock.unlock();
+  for (auto& action : actions) {
+    if (!has_enough_memory([&] { std::exchange(action, nullptr)(); })) {
+      core_options_.shared_state->is_halted = true;
+    }
+  }
+  lock.lock();
+  dispatching_thread_ = {};
+}
+
 void Driver::apply_effects(Lock& lock) {
   // Calls made from callbacks are sent together, after the last callback.
   if (dispatching_thread_ == std::this_thread::get_id()) return;
-  for (int batch_count = 0;; ++batch_count) {
+  for (int batch_count = 0; !is_halted(); ++batch_count) {
     for (size_t index = 0; index < channels_.size(); ++index) send_output(lock, *channels_[index]);
     if (deferred_actions_.empty() || dispatching_thread_ != std::thread::id{}) break;
     if (loop_ && !is_loop_thread()) {
       eventfd_write(loop_->wakeup, 1);
       break;
     }
-    if (batch_count >= kMaxCallerBatchCount && !is_stopping_ && !loop_ &&
-        std::this_thread::get_id() != background_thread_.get_id()) {
-      arm_timer(TimePoint{});  // The background thread takes over.
+    if (batch_count >= kMaxCallerBatchCount && !is_stopping_ && !loop_) {
+      arm_timer(TimePoint{});  // The background thread continues, after the other events.
       break;
     }
-    dispatching_thread_ = std::this_thread::get_id();
-    auto actions = std::exchange(deferred_actions_, {});
-    lock.unlock();
-    for (auto& action : actions) std::exchange(action, nullptr)();
-    lock.lock();
-    dispatching_thread_ = {};
+    run_deferred_actions(lock);
   }
-  if (is_stopping_) return;
+  if (is_stopping_ || is_halted()) return;
   TimePoint deadline = TimePoint::max();
   for (const auto& channel : channels_) {
     deadline = std::min(deadline, ensure_connection(*channel));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+#include <pthread.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -11,6 +13,8 @@
 #include "client/core/client_core.h"
 #include "client/driver/connector.h"
 #include "client/driver/instance_file.h"
+#include "client/driver/pause_detector.h"
+#include "client/driver/pending_call.h"
 #include "client/driver/referral_table.h"
 #include "client/model/shared_state.h"
 
@@ -24,11 +28,29 @@ struct DetectionLink {
   void (*report_long_wait)() = nullptr;  ///< Required. Called under the driver's mutex.
 };
 
+/// While it exists, its thread waits for each asynchronous call that it starts before it makes
+/// another. See `SharedState::is_caller_blocked`.
+class BlockedCallerScope {
+ public:
+  explicit BlockedCallerScope(bool is_blocked) { is_blocked_ = is_blocked; }
+  ~BlockedCallerScope() { is_blocked_ = false; }
+  BlockedCallerScope(const BlockedCallerScope&) = delete;
+  BlockedCallerScope& operator=(const BlockedCallerScope&) = delete;
+
+  [[nodiscard]] static bool is_active() { return is_blocked_; }
+
+ private:
+  static inline thread_local bool is_blocked_ = false;
+};
+
 /// Runs one ClientCore for each replica group in use, with its socket and timers. Thread-safe.
 ///
 /// A blocking call sends on its own thread and then waits for the sockets itself, so that a round
 /// trip wakes no other thread. Each socket is in two epoll sets with EPOLLEXCLUSIVE: the kernel
 /// wakes the caller if one is waiting, and the background thread otherwise.
+///
+/// If an allocation fails while it runs a core, it halts: all files are lost, all calls fail with
+/// kShutDown, and the servers release the locks when the lease ends.
 class Driver final : private GroupSet {
  public:
   /// Connects to the first group and starts the background thread.
@@ -52,19 +74,15 @@ class Driver final : private GroupSet {
   /// As `call_blocking`, for a call that is not the application's.
   template <typename T, typename Start>
   Result<T> call_uncounted(const Start& start) {
-    struct Call {
-      Waiter waiter;
-      std::optional<Result<T>> result;
-    } call;
     if (is_inherited()) return make_inherited_error();
+    BlockingCall<T> call{*this};
     Lock lock{mutex_};
-    core_options_.shared_state->is_caller_blocked = true;
-    start(BootClock::now(), Callback<T>{[this, &call](Result<T> result) {
-            call.result.emplace(std::move(result));
-            wake_waiter(call.waiter);
-          }});
-    core_options_.shared_state->is_caller_blocked = false;
-    wait_for_completion(lock, call.waiter);
+    blocking_calls_.push_back(call);
+    run_or_halt(lock, [&] {
+      start_call(start, /*is_caller_blocked=*/true,
+                 Callback<T>{[&call](Result<T> result) { call.complete_call(std::move(result)); }});
+      wait_for_completion(lock, call.waiter);
+    });
     return std::move(*call.result);
   }
 
@@ -73,8 +91,10 @@ class Driver final : private GroupSet {
   void call_async(const Start& start) {
     if (is_inherited()) return;
     Lock lock{mutex_};
-    start(BootClock::now());
-    if (batching_thread_ != std::this_thread::get_id() && !is_loop_thread()) apply_effects(lock);
+    run_or_halt(lock, [&] {
+      start_call(start, BlockedCallerScope::is_active());
+      if (batching_thread_ != std::this_thread::get_id() && !is_loop_thread()) apply_effects(lock);
+    });
   }
 
   /// See `Client::begin_batch`.
@@ -100,21 +120,22 @@ class Driver final : private GroupSet {
   /// See `Client::poll_replies`.
   bool poll_replies();
 
-  /// Calls `start(now, done)` under the mutex. `done` must be moved, not copied: it arranges for
+  /// Calls `start(now, done)` under the mutex. `done` arranges for
   /// `callback` to run, and to be destroyed, without the mutex.
   template <typename T, typename Start>
   void call_async(Callback<T> callback, const Start& start) {
     if (is_inherited()) return callback ? callback(make_inherited_error()) : void();
+    const auto call = std::make_shared<AsyncCall<T>>(*this, std::move(callback));
     ++started_call_count_;
-    Callback<T> done = [this, callback = std::move(callback)](Result<T> result) mutable {
-      defer_action([this, callback = std::exchange(callback, nullptr),
-                    result = std::move(result)]() mutable {
-        if (callback) callback(std::move(result));
-        ++finished_call_count_;
-      });
-    };
-    call_async([&](TimePoint now) { start(now, std::move(done)); });
+    call_async([&](TimePoint now) {
+      call->self = call;
+      async_calls_.push_back(*call);
+      start(now, Callback<T>{[call](Result<T> result) { call->complete_call(std::move(result)); }});
+    });
   }
+
+  /// For a call without the mutex. The leases do not yet reflect its `uncounted_time`.
+  [[nodiscard]] PauseDetector::Reading read_clock() const { return pause_detector_.read_clock(); }
 
   /// True in a child of the process that created this object. The child has neither the thread nor
   /// the lease, and shares the parent's socket, so it must not touch the driver.
@@ -157,12 +178,75 @@ class Driver final : private GroupSet {
     std::condition_variable* condition = nullptr;  ///< Set while it waits without the sockets.
   };
 
+  template <typename T>
+  struct BlockingCall final : PendingCall {
+    explicit BlockingCall(Driver& owner) : driver(owner) {}
+    void fail_call(const Error& error) override { complete_call(tl::make_unexpected(error)); }
+    void complete_call(Result<T> value) {
+      result.emplace(std::move(value));
+      unlink();
+      driver.wake_waiter(waiter);
+    }
+
+    Driver& driver;
+    Waiter waiter;
+    std::optional<Result<T>> result;
+  };
+
+  template <typename T>
+  struct AsyncCall final : PendingCall {
+    AsyncCall(Driver& owner, Callback<T> function) : driver(owner), callback(std::move(function)) {}
+    /// Without the mutex, and after the call is unlinked.
+    void fail_call(const Error& error) override {
+      if (!result) result.emplace(tl::make_unexpected(error));
+      run_callback();
+    }
+    void complete_call(Result<T> value) {
+      if (result) return;
+      result.emplace(std::move(value));
+      driver.defer_action([this] { run_callback(); });
+      unlink();
+    }
+    void run_callback() {
+      const auto reference = std::move(self);
+      const absl::Cleanup count_call = [this] { ++driver.finished_call_count_; };
+      if (callback) std::exchange(callback, nullptr)(std::move(*result));
+    }
+    void discard_call() override { const auto reference = std::move(self); }
+
+    Driver& driver;
+    Callback<T> callback;
+    std::optional<Result<T>> result;
+    std::shared_ptr<AsyncCall> self;  ///< Until the callback has run.
+  };
+
+  /// Keeps pthread_cancel from unwinding a thread inside the driver.
+  [[nodiscard]] static auto defer_cancellation() {
+    int state = 0;
+    pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &state);
+    return absl::Cleanup{[state] { pthread_setcancelstate(state, nullptr); }};
+  }
+
+  /// Runs `action`, which ends with `lock` held. Ends all calls if the client halts.
+  void run_or_halt(Lock& lock, absl::FunctionRef<void()> action);
+  void halt_client(Lock& lock);
+  void start_call(const auto& start, bool is_caller_blocked, auto... callback) {
+    const TimePoint now = update_clock();
+    core_options_.shared_state->is_caller_blocked = is_caller_blocked;
+    start(now, std::move(callback)...);
+    core_options_.shared_state->is_caller_blocked = false;
+  }
+  [[nodiscard]] bool is_halted() const { return core_options_.shared_state->is_halted; }
+  /// Returns the time, after it has told the cores of any pause. Requires the mutex.
+  TimePoint update_clock();
+  void run_deferred_actions(Lock& lock);
+
   static tl::unexpected<Error> make_inherited_error();
   Result<void> start();
   Channel& add_channel(std::vector<Endpoint> endpoints);
   /// `store_id` is empty if it is unknown.
-  Result<uint32_t> find_or_add_channel(const std::string& store_id,
-                                       std::vector<Endpoint> endpoints);
+  Result<uint32_t> add_channel_for_store(const std::string& store_id,
+                                         std::vector<Endpoint> endpoints);
   /// Implements `CoreOptions::verify_process_exit`.
   std::optional<ProcessExitProof> verify_process_exit(std::string_view name);
   void attach_connection(Channel& channel, ServerStream server);
@@ -175,6 +259,7 @@ class Driver final : private GroupSet {
   void reconnect_channel(Channel& channel, bool has_state, TimePoint deadline);
   [[nodiscard]] uint32_t get_group_count() const override { return channels_.size(); }
   Result<uint32_t> find_or_add_group(const Referral& referral) override;
+  [[nodiscard]] std::string get_store_id(uint32_t group_index) override;
   void replace_group_servers(uint32_t group_index, const Referral& referral) override;
 
   void wait_for_completion(Lock& lock, Waiter& waiter);
@@ -186,11 +271,10 @@ class Driver final : private GroupSet {
   [[nodiscard]] bool is_loop_thread() const {
     return loop_ && loop_->thread_id == std::this_thread::get_id();
   }
-  /// Of the thread that receives while no blocking call does.
-  [[nodiscard]] int get_receiver_epoll() const {
-    return loop_ ? loop_->epoll : background_epoll_.get();
-  }
+  /// Also for EPOLLOUT, on the background thread, while the socket is full.
   [[nodiscard]] bool watch_for_receiver(const Channel& channel) const;
+  void unwatch_for_receiver(const Connection& connection) const;
+  [[nodiscard]] bool set_blocked(const Channel& channel, bool is_blocked) const;
   void receive_records(Lock& lock, Channel& channel);
   void send_output(Lock& lock, Channel& channel);
   /// Sends output, runs deferred actions and arms the timer. May release the mutex meanwhile.
@@ -207,7 +291,7 @@ class Driver final : private GroupSet {
   const uid_t initial_user_id_ = geteuid();
   ClientOptions options_;
   DetectionLink detection_;
-  std::unique_ptr<InstanceFile> instance_file_;  // May be null.
+  std::shared_ptr<InstanceFile> instance_file_;  // May be null.
   CoreOptions core_options_;
   std::optional<TlsSettings> tls_;
   std::atomic<uint64_t> request_serial_{0};
@@ -225,6 +309,10 @@ class Driver final : private GroupSet {
   std::mutex mutex_;
   std::vector<std::unique_ptr<Channel>> channels_;
   std::vector<std::function<void()>> deferred_actions_;
+  PendingCall::List blocking_calls_;
+  PendingCall::List async_calls_;
+  PauseDetector pause_detector_;
+  bool is_halt_reported_ = false;
   std::thread::id
       dispatching_thread_;  // Runs `deferred_actions_`; one at a time keeps their order.
   std::optional<LoopLink> loop_;

@@ -12,6 +12,15 @@ std::vector<Endpoint> GroupAddresses::list_endpoints() const {
   return endpoints;
 }
 
+void GroupAddresses::set_expected_store_id(std::string store_id) {
+  expected_store_id_ = std::move(store_id);
+  if (expected_store_id_.empty() || expected_store_id_ == store_id_) return;
+  learned_.clear();
+  store_id_.clear();
+  version_ = 0;
+  are_configured_current_ = true;
+}
+
 bool GroupAddresses::record_answer(const Endpoint& source, const MemberList* list,
                                    bool has_mount_key) {
   if (list != nullptr && !expected_store_id_.empty() && list->store_id != expected_store_id_) {

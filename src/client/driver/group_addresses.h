@@ -19,7 +19,7 @@ class GroupAddresses {
     are_configured_current_ = true;
   }
   /// Unless `store_id` is empty, a group member with another store is refused at any address.
-  void set_expected_store_id(std::string store_id) { expected_store_id_ = std::move(store_id); }
+  void set_expected_store_id(std::string store_id);
   [[nodiscard]] const std::string& get_expected_store_id() const { return expected_store_id_; }
   /// Until `replace_configured`, checks the configured addresses like learned ones, if a member has
   /// answered before. Those of a referral may have passed to another group.

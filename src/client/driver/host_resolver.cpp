@@ -20,7 +20,8 @@ std::future<HostResolver::Addresses> start_query(const Endpoint& endpoint) {
 }  // namespace
 
 HostResolver::Addresses HostResolver::resolve_addresses(const Endpoint& endpoint,
-                                                        TimePoint deadline) {
+                                                        TimePoint deadline,
+                                                        const std::atomic<bool>* is_cancelled) {
   if (endpoint.is_unix() || is_numeric_host(endpoint.host)) return resolve_endpoint(endpoint);
   auto& [query, previous_addresses] = entries_[format_endpoint(endpoint)];
   if (!query.valid()) query = start_query(endpoint);
@@ -28,7 +29,12 @@ HostResolver::Addresses HostResolver::resolve_addresses(const Endpoint& endpoint
   const Duration timeout = (deadline - BootClock::now()) / (previous_addresses.empty() ? 1 : 2);
   Addresses addresses = make_net_error(
       EAGAIN, fmt::format("cannot resolve host \"{}\": the query timed out", endpoint.host));
-  if (query.wait_for(timeout) == std::future_status::ready) addresses = query.get();
+  const TimePoint end_time = BootClock::now() + timeout;
+  do {
+    const Duration interval = std::min(end_time - BootClock::now(), kCancellationCheckInterval);
+    if (query.wait_for(interval) == std::future_status::ready) addresses = query.get();
+  } while (query.valid() && BootClock::now() < end_time &&
+           (is_cancelled == nullptr || !*is_cancelled));
   if (!addresses && addresses.error().error_number == EAGAIN && !previous_addresses.empty()) {
     return previous_addresses;
   }

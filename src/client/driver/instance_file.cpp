@@ -3,9 +3,12 @@
 #include <absl/strings/ascii.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
+#include <pthread.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <filesystem>
 #include <random>
@@ -62,11 +65,18 @@ UniqueFd open_if_ended(const UniqueFd& directory, std::string_view name) {
   return flock(file.get(), LOCK_SH | LOCK_NB) == 0 ? std::move(file) : UniqueFd{};
 }
 
-/// The token, and what distinguishes `file` from any copy of it.
+/// The token, and what distinguishes `file` from any copy of it. Empty if nothing does.
 std::string format_first_line(std::string_view token, const UniqueFd& file) {
   struct statx status {};
   if (statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0) return {};
-  return fmt::format("{} {} {}:{} {} {}.{}\n", token, read_boot_id(), status.stx_dev_major,
+  // A clone of the disk has the same device, inode and birth time.
+  const std::string boot_id = read_boot_id();
+  struct statfs file_system {};
+  if (boot_id.empty() &&
+      (fstatfs(file.get(), &file_system) != 0 || file_system.f_type != TMPFS_MAGIC)) {
+    return {};
+  }
+  return fmt::format("{} {} {}:{} {} {}.{}\n", token, boot_id, status.stx_dev_major,
                      status.stx_dev_minor, status.stx_ino, status.stx_btime.tv_sec,
                      status.stx_btime.tv_nsec);
 }
@@ -106,9 +116,10 @@ void* create_locked_file(const std::string& directory_path, const std::string& t
   UniqueFd file{
       openat(directory.get(), name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, kLiveMode)};
   if (!file) return nullptr;
-  const std::string contents = format_first_line(token, file) + encode_xdr(kBoundedFormatVersion);
+  const std::string first_line = format_first_line(token, file);
+  const std::string contents = first_line + encode_xdr(kBoundedFormatVersion);
   const bool is_written =
-      flock(file.get(), LOCK_EX | LOCK_NB) == 0 &&
+      !first_line.empty() && flock(file.get(), LOCK_EX | LOCK_NB) == 0 &&
       write(file.get(), contents.data(), contents.size()) == std::ssize(contents);
   // A mapping keeps the lock without a descriptor, which the program might close by mistake.
   void* mapping = is_written ? mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, file.get(), 0) : MAP_FAILED;
@@ -141,7 +152,30 @@ std::optional<InstanceFile::Contents> read_ended_file(const std::string& directo
   return contents;
 }
 
+/// Never destroyed, because a client may connect in an exit handler.
+struct ProcessFile {
+  static ProcessFile& get_instance() {
+    static ProcessFile* instance = [] {
+      // A child is another process, and the mutex may be locked.
+      pthread_atfork(nullptr, nullptr, [] { new (&get_instance()) ProcessFile; });
+      return new ProcessFile;
+    }();
+    return *instance;
+  }
+
+  std::mutex mutex;
+  std::weak_ptr<InstanceFile> file;
+};
+
 }  // namespace
+
+std::shared_ptr<InstanceFile> InstanceFile::get_or_create() {
+  ProcessFile& process = ProcessFile::get_instance();
+  const std::scoped_lock lock{process.mutex};
+  std::shared_ptr<InstanceFile> file = process.file.lock();
+  if (!file) process.file = file = create();
+  return file;
+}
 
 std::unique_ptr<InstanceFile> InstanceFile::create() {
   std::random_device device;
@@ -156,16 +190,30 @@ std::unique_ptr<InstanceFile> InstanceFile::create() {
 }
 
 InstanceFile::~InstanceFile() {
-  for (const LockedFile& file : files_) munmap(file.mapping, 1);
-}
-
-void InstanceFile::remove_file() const {
   for (const LockedFile& file : files_) {
-    unlinkat(open_directory(file.directory_path).get(), get_file_name(token_).c_str(), 0);
+    if (clean_exit_count_ == client_count_) {
+      unlinkat(open_directory(file.directory_path).get(), get_file_name(token_).c_str(), 0);
+    }
+    munmap(file.mapping, 1);
   }
 }
 
-void InstanceFile::add_group(const Group& group) const {
+std::string InstanceFile::add_client() {
+  const std::scoped_lock lock{mutex_};
+  if (++client_count_ == 1) return token_;
+  // A client gives its changes a deadline only for the sake of its own locks.
+  record_unbounded_changes();
+  return fmt::format("{}.client{}", token_, client_count_);
+}
+
+void InstanceFile::record_clean_exit() {
+  const std::scoped_lock lock{mutex_};
+  ++clean_exit_count_;
+}
+
+void InstanceFile::add_group(const Group& group) {
+  const std::scoped_lock lock{mutex_};
+  if (!server_scopes_.insert(group.server_scope).second) return;
   const std::string entry = encode_xdr(group);
   for (const auto& [directory_path, mapping] : files_) {
     const UniqueFd file{openat(open_directory(directory_path).get(), get_file_name(token_).c_str(),

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,6 +17,9 @@ namespace rangefs::client {
 /// secret. The file records its own identity, so a copy in a cloned host or container proves
 /// nothing. At an ordinary user's last logout, logind empties /dev/shm, so such a user has a second
 /// file in /var/tmp. Either is a proof.
+///
+/// All clients of a process share one, because a lock of one may guard the writes of another.
+/// Thread-safe.
 class InstanceFile {
  public:
   struct Group {
@@ -27,20 +32,21 @@ class InstanceFile {
     bool has_bounded_changes = false;  ///< See kChangeWindow.
   };
 
-  /// Returns null if the host has no usable directory. The client then keeps its locks for a lease.
-  [[nodiscard]] static std::unique_ptr<InstanceFile> create();
-  /// Unlocks the files.
+  /// Returns the file of this process's other clients, or else a new one. Null if the host has no
+  /// usable directory. The client then keeps its locks for a lease.
+  [[nodiscard]] static std::shared_ptr<InstanceFile> get_or_create();
+  /// Unlocks the files, and removes them if every client has called `record_clean_exit`.
   ~InstanceFile();
   InstanceFile(const InstanceFile&) = delete;
   InstanceFile& operator=(const InstanceFile&) = delete;
 
-  /// The instance token of wire/process_types.h.
-  [[nodiscard]] const std::string& get_token() const { return token_; }
+  /// Returns the instance token of wire/process_types.h, with a suffix from the second client on.
+  [[nodiscard]] std::string add_client();
   /// Invalidates the file if it cannot be extended, because its list would be incomplete.
-  void add_group(const Group& group) const;
+  void add_group(const Group& group);
   void record_unbounded_changes() const;
   /// For a client that has left no state at any server.
-  void remove_file() const;
+  void record_clean_exit();
 
   /// Returns the file of the instance with the public `name`, if it ran here and has ended.
   /// `name` comes from the server, and may be any bytes.
@@ -55,8 +61,14 @@ class InstanceFile {
   InstanceFile(std::string token, std::vector<LockedFile> files)
       : token_(std::move(token)), files_(std::move(files)) {}
 
+  static std::unique_ptr<InstanceFile> create();
+
   std::string token_;
   std::vector<LockedFile> files_;
+  std::mutex mutex_;  // Guards the rest.
+  std::set<std::string> server_scopes_;
+  uint64_t client_count_ = 0;
+  uint64_t clean_exit_count_ = 0;
 };
 
 }  // namespace rangefs::client

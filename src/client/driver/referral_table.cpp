@@ -29,7 +29,7 @@ void ReferralTable::use_listed_referral(const Path& path) {
   static_cast<void>(add_referral({.components = path}, listed->second));
 }
 
-bool ReferralTable::apply_first_referral(Location& location) {
+bool ReferralTable::apply_first_referral(Location& location, bool removes_referral) {
   const Handle base = normalize_base(location.base);
   std::tuple key{base.group_index, base.bytes, Path{}};
   Path& prefix = std::get<2>(key);
@@ -42,6 +42,10 @@ bool ReferralTable::apply_first_referral(Location& location) {
     target.components.insert(target.components.end(), location.components.begin() + prefix.size(),
                              location.components.end());
     location = std::move(target);
+    if (removes_referral) {
+      referrals_.erase(entry);
+      if (base == Handle{}) listed_referrals_.erase(prefix);
+    }
     return true;
   }
   return false;
@@ -52,6 +56,37 @@ void ReferralTable::apply_known_referrals(Location& location) {
   for (int count = 0; count < kMaxSubstitutionCount; ++count) {
     if (!apply_first_referral(location)) return;
   }
+}
+
+uint32_t ReferralTable::find_group_index(const Location& location) {
+  if (referrals_.empty() && listed_referrals_.empty()) return location.base.group_index;
+  Location target = location;
+  apply_known_referrals(target);
+  return target.base.group_index;
+}
+
+bool ReferralTable::remove_referrals(Location location) {
+  bool has_removed = false;
+  while (apply_first_referral(location, /*removes_referral=*/true)) has_removed = true;
+  return has_removed;
+}
+
+void ReferralTable::update_referral(const Key& key, uint32_t group_index,
+                                    const Referral& referral) {
+  const std::string store_id = groups_.get_store_id(group_index);
+  if (!store_id.empty() && !referral.store_id.empty() && store_id != referral.store_id) {
+    // The volume was reassigned, or else its group was restored with a new store. The group's other
+    // volumes need not have gone the same way.
+    const auto has_store = [&](const auto& entry) { return entry.second.store_id == store_id; };
+    if (group_index == 0 || std::ranges::any_of(listed_referrals_, has_store)) {
+      referrals_.erase(key);
+      return;
+    }
+    std::erase_if(referrals_, [&](const auto& entry) {
+      return entry.second.base.group_index == group_index && entry.first != key;
+    });
+  }
+  groups_.replace_group_servers(group_index, referral);
 }
 
 Result<void> ReferralTable::add_referral(const Location& location, const Referral& referral,
@@ -77,7 +112,8 @@ void ReferralTable::refresh_group_servers(TimePoint now, uint32_t group_index) {
                   [this, group_index, &source](const Result<Referral>& referral) {
                     source.is_refreshing = false;
                     if (referral && referral->root_path == source.root_path) {
-                      groups_.replace_group_servers(group_index, *referral);
+                      const auto& [base, path] = source.location;
+                      update_referral({base.group_index, base.bytes, path}, group_index, *referral);
                     }
                   });
   });
@@ -100,8 +136,11 @@ void ReferralTable::fetch_referrals(TimePoint now) {
       if (locations.empty()) continue;
       listed_referrals_[path] = {path.size(), locations[0].servers, locations[0].root_path,
                                  nfs::decode_store_id(locations.back().servers)};
-      if (const auto used = referrals_.find({0, {}, path}); used != referrals_.end()) {
-        groups_.replace_group_servers(used->second.base.group_index, listed_referrals_[path]);
+    }
+    for (const auto& [path, locations] : result.value_or(Referrals{})) {
+      const Key key{0, {}, path};
+      if (const auto used = referrals_.find(key); used != referrals_.end() && !locations.empty()) {
+        update_referral(key, used->second.base.group_index, listed_referrals_[path]);
       }
     }
   };

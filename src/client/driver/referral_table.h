@@ -15,6 +15,8 @@ class GroupSet {
   [[nodiscard]] virtual ClientCore& get_core(uint32_t group_index) = 0;
   /// Returns the index of the group of `referral`, connecting to it if it is new.
   [[nodiscard]] virtual Result<uint32_t> find_or_add_group(const Referral& referral) = 0;
+  /// As in a Referral.
+  [[nodiscard]] virtual std::string get_store_id(uint32_t group_index) = 0;
   /// Applies to later connection attempts. Ignores malformed servers, and the first group.
   virtual void replace_group_servers(uint32_t group_index, const Referral& referral) = 0;
 
@@ -29,11 +31,15 @@ class ReferralTable {
 
   /// Replaces each prefix of `location` that is a known referral.
   void apply_known_referrals(Location& location);
+  /// The group to which that leads.
+  [[nodiscard]] uint32_t find_group_index(const Location& location);
   /// Records where `referral` leads, and starts connecting to that group. `caller` may look up
   /// `location`.
   [[nodiscard]] Result<void> add_referral(const Location& location, const Referral& referral,
                                           const Caller& caller = {});
 
+  /// Forgets the referrals that `location` leads through. Returns false if there is none.
+  bool remove_referrals(Location location);
   /// Asks the first group for all its referrals, if it can list them, so that no later call needs
   /// that group to find a volume. Also updates the addresses of the groups in use.
   void fetch_referrals(TimePoint now);
@@ -54,6 +60,8 @@ class ReferralTable {
 
  private:
   using Path = std::vector<std::string>;
+  /// The group, base filehandle and path of a referring directory.
+  using Key = std::tuple<uint32_t, std::string, Path>;
 
   /// The latest lookup that led to a group.
   struct ReferralSource {
@@ -68,11 +76,13 @@ class ReferralTable {
     return base == root_handle_ ? Handle{} : base;
   }
   void use_listed_referral(const Path& path);
-  bool apply_first_referral(Location& location);
+  /// With `removes_referral`, it also forgets that referral.
+  bool apply_first_referral(Location& location, bool removes_referral = false);
+  /// The referral `key`, which has led to `group_index`, is now `referral`.
+  void update_referral(const Key& key, uint32_t group_index, const Referral& referral);
 
   GroupSet& groups_;
-  /// Those in use, by the group, base filehandle and path of the referring directory.
-  std::map<std::tuple<uint32_t, std::string, Path>, Location> referrals_;
+  std::map<Key, Location> referrals_;           ///< Those in use.
   std::map<Path, Referral> listed_referrals_;   ///< By path from the first group's root.
   Handle root_handle_;                          ///< Empty until the referrals are listed.
   std::map<uint32_t, ReferralSource> sources_;  ///< By group index.

@@ -39,10 +39,10 @@ class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
   }
 
   void start_attempt(TimePoint now) {
-    Location& location = parameters_.location;
-    driver_.referrals.apply_known_referrals(location);
-    driver_.get_core(location.base.group_index).execute(now, [&](CoreState& core) {
-      parameters_.attempt(core, location, get_remaining_timeout(now),
+    location_ = parameters_.location;
+    driver_.referrals.apply_known_referrals(location_);
+    driver_.get_core(location_.base.group_index).execute(now, [&](CoreState& core) {
+      parameters_.attempt(core, location_, get_remaining_timeout(now),
                           [self = this->shared_from_this(), &core](Result<T> result) {
                             self->handle_result(core, std::move(result));
                           });
@@ -53,16 +53,21 @@ class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
     if (result || !is_referral(result.error()) || ++referral_count_ > kMaxReferralCount) {
       return parameters_.callback(std::move(result));
     }
-    find_referral(core, parameters_.id, get_remaining_timeout(BootClock::now()),
-                  parameters_.location, parameters_.caller,
+    find_referral(core, parameters_.id, get_remaining_timeout(BootClock::now()), location_,
+                  parameters_.caller,
                   [self = this->shared_from_this()](const Result<Referral>& referral) {
                     self->follow_referral(referral);
                   });
   }
 
   void follow_referral(const Result<Referral>& referral) {
+    // A group names no location for a volume that has been reassigned from it.
+    if (!referral && is_referral(referral.error()) &&
+        driver_.referrals.remove_referrals(parameters_.location)) {
+      return start_attempt(BootClock::now());
+    }
     const Result<void> added = referral.and_then([&](const Referral& value) {
-      return driver_.referrals.add_referral(parameters_.location, value, parameters_.caller);
+      return driver_.referrals.add_referral(location_, value, parameters_.caller);
     });
     if (!added) return parameters_.callback(tl::make_unexpected(added.error()));
     start_attempt(BootClock::now());
@@ -71,6 +76,7 @@ class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
   Driver& driver_;
   TimePoint start_time_;
   Parameters parameters_;
+  Location location_;  // Of the latest attempt.
   int referral_count_ = 0;
 };
 

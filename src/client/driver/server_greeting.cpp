@@ -108,6 +108,7 @@ void decode_member_reply(std::string_view record, ServerStream& server) {
   const bool has_list = reader(prefix, header, list) && header.is_success();
   server.members = has_list ? std::optional{std::move(list)} : std::nullopt;
   if (!has_list || !reader(server.member_name)) server.member_name.clear();
+  if (!has_list || !reader(server.has_other_root_group)) server.has_other_root_group = false;
 }
 
 void reset_at_close(const Stream& stream) {

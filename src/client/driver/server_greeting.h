@@ -23,6 +23,7 @@ struct ServerStream {
   bool has_mount_key = false;
   std::optional<MemberList> members;  ///< Absent unless the server belongs to a replica group.
   std::string member_name;            ///< Empty if the server lacks kAwaitPrimaryProcedure.
+  bool has_other_root_group = false;  ///< False too for a server of release 0.5.0.
 };
 
 /// Makes every TCP connection of this process authenticate both sides with the keys of a

@@ -5,12 +5,16 @@ namespace {
 
 constexpr size_t kMinQuotaStep = 16;
 
+size_t count_locks(FileState& file) {
+  return file.locks.take_contents().table.get_lock_count() + file.pending_split_count;
+}
+
 /// Takes back every file's unused quota.
 void recount_locks(CoreState& core) {
   core.reserved_lock_count = 0;
   for (const auto& [handle, file] : core.files) {
     LocalLocks::Contents& contents = file->locks.take_contents();
-    contents.lock_quota = contents.table.get_lock_count();
+    contents.lock_quota = count_locks(*file);
     core.reserved_lock_count += contents.lock_quota;
     core.schedule_advance(*file);
   }
@@ -18,7 +22,7 @@ void recount_locks(CoreState& core) {
 
 bool reserve_table_entry(CoreState& core, FileState& file, bool is_for_unlock) {
   LocalLocks::Contents& contents = file.locks.take_contents();
-  const size_t lock_count = contents.table.get_lock_count();
+  const size_t lock_count = count_locks(file);
   if (lock_count < contents.lock_quota) return true;
   core.reserved_lock_count += lock_count - std::exchange(contents.lock_quota, lock_count);
   const size_t limit = core.session.get_max_lock_count();
@@ -38,10 +42,14 @@ bool reserve_lock(CoreState& core, FileState& file) {
   return reserve_table_entry(core, file, /*is_for_unlock=*/false);
 }
 
-bool reserve_unlock(CoreState& core, FileState& file, OwnerId owner, LockRange range) {
+bool splits_lock(FileState& file, OwnerId owner, LockRange range) {
   const auto held = file.locks.take_contents().table.find_first_lock(owner, range);
-  const bool splits_lock = held && held->range.first < range.first && held->range.last > range.last;
-  return !splits_lock || reserve_table_entry(core, file, /*is_for_unlock=*/true);
+  return held && held->range.first < range.first && held->range.last > range.last;
+}
+
+bool reserve_unlock(CoreState& core, FileState& file, OwnerId owner, LockRange range) {
+  return !splits_lock(file, owner, range) ||
+         reserve_table_entry(core, file, /*is_for_unlock=*/true);
 }
 
 }  // namespace rangefs::client

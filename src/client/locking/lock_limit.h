@@ -9,6 +9,7 @@ namespace rangefs::client {
 /// may grow now: a call that is queued must check again before it changes the table.
 [[nodiscard]] bool reserve_lock(CoreState& core, FileState& file);
 
+[[nodiscard]] bool splits_lock(FileState& file, OwnerId owner, LockRange range);
 /// Returns true if `owner` may unlock `range` now. Splitting a lock may use twice the limit.
 [[nodiscard]] bool reserve_unlock(CoreState& core, FileState& file, OwnerId owner, LockRange range);
 

@@ -1,5 +1,6 @@
 #include "client/locking/lock_requests.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fmt/core.h>
 
 #include "client/locking/lock_limit.h"
@@ -38,6 +39,8 @@ class ReleaseOperation final : public LockOperation {
   /// Reports success now. The lock stays in the table until the operation runs.
   void complete_early() {
     is_reported_ = true;
+    is_split_counted_ = splits_lock(file_, lock_.owner, lock_.range);
+    if (is_split_counted_) ++file_.pending_split_count;
     std::exchange(callback_, [](const Result<void>&) {})({});
   }
 
@@ -100,6 +103,7 @@ class ReleaseOperation final : public LockOperation {
   }
 
   void finish() {
+    if (std::exchange(is_split_counted_, false)) --file_.pending_split_count;
     if (forgets_process_) file_.locks.take_contents().process_ids.erase(lock_.owner);
     set_state(State::kDone);
     complete_once(callback_, {});
@@ -110,6 +114,7 @@ class ReleaseOperation final : public LockOperation {
   bool forgets_process_;
   bool is_planned_ = false;
   bool is_reported_ = false;  // By `complete_early`, so it can no longer fail.
+  bool is_split_counted_ = false;
 };
 
 class TestOperation final : public LockOperation {
@@ -218,6 +223,29 @@ void free_finished_owners(CoreState& core, const OpenReference& open,
     process_ids.erase(owner);
     enqueue_operation(core, file,
                       std::make_shared<ReleaseOperation>(core, open, owner, std::nullopt, nullptr));
+  }
+}
+
+void free_idle_owners(CoreState& core) {
+  if (2 * core.transferred_owner_count <= core.session.get_max_lock_count()) return;
+  core.transferred_owner_count = 0;
+  for (const FileReference& file : core.list_files()) {
+    absl::flat_hash_set<OwnerId> busy_owners;
+    for (const auto& operation : list_operations(*file)) {
+      busy_owners.insert(operation->get_lock().owner);
+    }
+    const auto open = std::make_shared<OpenInstance>();
+    open->file = file;
+    open->credentials = file->credentials;
+    for (const auto& [owner, state] : file->owners) {
+      if (!state.stateid || busy_owners.contains(owner) ||
+          file->locks.take_contents().table.has_locks(owner)) {
+        continue;
+      }
+      enqueue_operation(
+          core, *file,
+          std::make_shared<ReleaseOperation>(core, open, owner, std::nullopt, nullptr));
+    }
   }
 }
 

@@ -42,6 +42,10 @@ void release_locks(CoreState& core, const OpenReference& open, OwnerId owner,
 void free_finished_owners(CoreState& core, const OpenReference& open,
                           std::optional<LockOwner> returning_owner = std::nullopt);
 
+/// An owner keeps its stateid after its last unlock, and the server refuses a transfer at four
+/// times its limit. So this frees such stateids whenever transfers have added half of that limit.
+void free_idle_owners(CoreState& core);
+
 void test_lock(CoreState& core, const OpenReference& open, const LockRequest& request,
                Callback<std::optional<ConflictingLock>> callback);
 

@@ -45,7 +45,8 @@ FileState::FileState(CoreState& core)
       lease(core.session.get_lease()),
       change_notices(core.session.get_change_notices()),
       foreign_deadline(core.foreign_deadline),
-      indirectly_guarded_count(core.shared->indirectly_guarded_count) {}
+      indirectly_guarded_count(core.shared->indirectly_guarded_count),
+      is_client_halted(core.shared->is_halted) {}
 
 void Interruption::arm(CoreState& core, RequestId id, Timeout timeout,
                        const std::function<void(Error)>& interrupt) {
@@ -85,6 +86,7 @@ CoreState::~CoreState() {
 }
 
 void CoreState::execute(TimePoint time, absl::FunctionRef<void(CoreState&)> action) {
+  if (shared->is_halted) return;
   // A referral or a commit can lead from a callback of this core back to it.
   if (std::exchange(is_executing, true)) return action(*this);
   now = time;

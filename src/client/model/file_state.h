@@ -139,6 +139,8 @@ struct FileState : std::enable_shared_from_this<FileState> {
   /// The others. They are kept apart so that scheduling does not visit them.
   LockOperationList submitted_lock_operations;
   size_t submitted_release_count = 0;
+  /// Unlocks that have reported success, and will split a lock of the table.
+  size_t pending_split_count = 0;
   bool is_waiting_for_lease = false;
   /// They must learn of every later lock call, so the fast path is off while one exists.
   std::vector<std::weak_ptr<LockUndo>> lock_undos;
@@ -158,6 +160,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
   const ChangeNotices& change_notices;
   const std::atomic<TimePoint>& foreign_deadline;
   const std::atomic<size_t>& indirectly_guarded_count;
+  std::atomic<bool>& is_client_halted;
   std::atomic<bool> is_delegated{false};
   std::atomic<bool> is_lost{false};
   std::atomic<uint64_t> delegation_serial{0};
@@ -275,9 +278,10 @@ struct CoreState : CoreContext, SessionListener {
   std::vector<std::shared_ptr<Request>> blocked_requests;
   /// Counts this client's links, removals and renames, which change attributes without a recall.
   uint64_t namespace_version = 0;
-  size_t reserved_lock_count = 0;    ///< At least the sum of the files' lock quotas.
-  TimePoint range_check_time;        ///< The latest deadline of an idle check.
-  uint64_t unread_record_count = 0;  ///< Server locks since a leased record was last read.
+  size_t reserved_lock_count = 0;      ///< At least the sum of the files' lock quotas.
+  size_t transferred_owner_count = 0;  ///< Since the latest `free_idle_owners`.
+  TimePoint range_check_time;          ///< The latest deadline of an idle check.
+  uint64_t unread_record_count = 0;    ///< Server locks since a leased record was last read.
   bool server_supports_want_delegation = true;
   /// Of the latest unlock or close that dropped a lock, apart from those of the fast path, which
   /// all precede the lease deadline. A lock that was held past the deadline may have been lost.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
@@ -37,9 +38,10 @@ class LocalLocks {
   template <typename Action>
   bool try_fast_path(const Action& action) {
     if (!replace_enabled_state(State::kInUse)) return false;
-    const bool is_done = action(contents_);
-    state_.store(State::kEnabled, std::memory_order_release);
-    return is_done;
+    const absl::Cleanup leave = [this] {
+      state_.store(State::kEnabled, std::memory_order_release);
+    };
+    return action(contents_);
   }
 
   /// For the core. Returns `visit(contents)`, and leaves the fast path as it is.

@@ -21,6 +21,9 @@ struct SharedState {
   explicit SharedState(size_t cache_size = kDefaultCacheSize) : block_pool(cache_size) {}
 
   BlockPool block_pool;
+  /// An allocation has failed, and may have left any state half changed. No core runs again, and
+  /// the fast path is off. Any thread may set it.
+  std::atomic<bool> is_halted = false;
   bool is_memory_release_scheduled = false;
   std::vector<CoreState*> cores;
   bool has_unbounded_changes = false;  ///< See kChangeWindow.

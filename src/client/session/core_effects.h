@@ -24,6 +24,8 @@ class CoreEffects {
   virtual void drop_connection() = 0;
   /// Whether the current connection was made with another effective user ID than the first.
   [[nodiscard]] virtual bool has_user_changed() const { return false; }
+  /// False if the connection must lead to another store than the one with this server scope.
+  [[nodiscard]] virtual bool is_expected_store(std::string_view /*server_scope*/) { return true; }
   /// Whether the caller will learn of a failover without the core's probes.
   [[nodiscard]] virtual bool expects_failover_notice() const { return false; }
   virtual void report_event(const Event& event) = 0;

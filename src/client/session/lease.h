@@ -20,9 +20,18 @@ class Lease {
   }
 
   void renew(TimePoint send_time) {
-    if (send_time <= renewal_time_) return;
+    if (send_time <= renewal_time_ || send_time < pause_end_time_) return;
     renewal_time_ = send_time;
     deadline_.store(send_time + period_ - period_ / kMarginDivisor, std::memory_order_release);
+  }
+
+  /// `duration` has passed before `now` without being counted by the clock.
+  void record_pause(TimePoint now, Duration duration) {
+    pause_end_time_ = now;
+    if (const TimePoint deadline = get_deadline(); deadline > now) {
+      renewal_time_ -= std::min(duration, period_);
+      deadline_.store(std::max(now, deadline - duration), std::memory_order_release);
+    }
   }
 
   [[nodiscard]] TimePoint get_deadline() const { return deadline_.load(std::memory_order_acquire); }
@@ -41,6 +50,7 @@ class Lease {
 
   Duration period_ = std::chrono::seconds{90};
   TimePoint renewal_time_;
+  TimePoint pause_end_time_;  // The age of an earlier transmission is unknown.
   std::atomic<TimePoint> deadline_{};
 };
 

@@ -122,6 +122,8 @@ class Session {
   /// Runs `action` once the lease is valid, or the session is aborted; at once if it is now.
   void call_when_lease_valid(std::function<void()> action);
   [[nodiscard]] const Lease& get_lease() const { return lease_; }
+  /// See Lease.
+  void record_pause(TimePoint now, Duration duration) { lease_.record_pause(now, duration); }
 
   /// Destroys the session and the client ID once no request is pending, then calls `on_done`.
   void destroy_when_idle(std::function<void()> on_done);

@@ -275,6 +275,10 @@ void Session::refuse_other_store() {
 }
 
 bool Session::adopt_client_id(const nfs::ExchangeIdResult& result) {
+  if (!context_.effects.is_expected_store(result.server_scope)) {
+    refuse_other_store();
+    return false;
+  }
   if (epoch_ != 0 && result.server_scope != server_scope_) {
     // The scope of a rangefs server is its store ID. The root group's referrals name the others'.
     if (is_server_rangefs_ && context_.options.group_index == 0) {

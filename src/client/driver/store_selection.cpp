@@ -1,0 +1,54 @@
+#include "client/driver/store_selection.h"
+
+#include <algorithm>
+#include <set>
+
+namespace rangefs::client {
+
+void StoreSelection::record_answer(const ServerStream& server) {
+  if (std::ranges::count(configured_, server.endpoint) == 0) return;
+  answers_[format_endpoint(server.endpoint)] = {server.members.value_or(MemberList{}),
+                                                !server.has_other_root_group};
+}
+
+bool StoreSelection::has_answer(const Endpoint& endpoint) const {
+  return answers_.contains(format_endpoint(endpoint));
+}
+
+std::map<std::string, StoreSelection::Candidate> StoreSelection::list_candidates() const {
+  std::map<std::string, Candidate> candidates;
+  std::map<std::string, std::set<std::string>> addresses_by_store;
+  for (const auto& [address, answer] : answers_) {
+    std::set<std::string>& addresses = addresses_by_store[answer.members.store_id];
+    addresses.insert(address);
+    for (const std::string& listed : answer.members.addresses) {
+      const auto endpoint = parse_endpoint(listed);
+      if (endpoint && std::ranges::count(configured_, *endpoint) > 0 && !has_answer(*endpoint)) {
+        addresses.insert(format_endpoint(*endpoint));
+      }
+    }
+    candidates[answer.members.store_id] = {answer.is_root, addresses.size()};
+  }
+  return candidates;
+}
+
+bool StoreSelection::is_decided() const {
+  return std::ranges::any_of(list_candidates(), [&](const auto& entry) {
+    const Candidate& candidate = entry.second;
+    return candidate.is_root ? 2 * candidate.address_count > configured_.size()
+                             : candidate.address_count == configured_.size();
+  });
+}
+
+std::optional<std::string> StoreSelection::select_store() const {
+  const std::map<std::string, Candidate> candidates = list_candidates();
+  const auto get_candidate = [](const auto& entry) { return entry.second; };
+  const auto best = std::ranges::max_element(candidates, {}, get_candidate);
+  if (best == candidates.end() || std::ranges::count(candidates, best->second, get_candidate) > 1 ||
+      (!best->second.is_root && 2 * best->second.address_count < configured_.size())) {
+    return std::nullopt;
+  }
+  return best->first;
+}
+
+}  // namespace rangefs::client
