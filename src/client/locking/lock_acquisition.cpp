@@ -47,6 +47,11 @@ class AcquireOperation final : public LockOperation {
                       [self = share(this)](const Error& error) { self->interrupt(error); });
   }
 
+  void enqueue_call() {
+    is_in_wait_group_ = is_blocking_ && join_wait_group(core_, file_, share(this));
+    if (!is_in_wait_group_) enqueue_operation(core_, file_, share(this));
+  }
+
   void run_locally() override {
     if (!callback_) return finish_abandoned_call();
     wait_start_time.reset();  // If it remains queued, it waits for a lock or a lease.
@@ -433,6 +438,7 @@ class AcquireOperation final : public LockOperation {
   void end_wait() {
     interruption_.disarm(core_);
     if (std::exchange(is_unbounded_, false)) end_unbounded_wait(core_);
+    if (std::exchange(is_in_wait_group_, false)) leave_wait_group(core_, file_, *this);
   }
 
   void complete_call(Result<Grantor> result) {
@@ -459,6 +465,7 @@ class AcquireOperation final : public LockOperation {
   uint64_t epoch_ = 0;  // In which `changes_` was planned.
   bool is_blocking_ = false;
   bool is_unbounded_ = false;
+  bool is_in_wait_group_ = false;
   std::optional<TimePoint> yield_deadline_;
   TimePoint lease_check_time_;
   bool is_foreign_commit_requested_ = false;
@@ -528,7 +535,7 @@ void acquire_lock(CoreState& core, RequestId id, const OpenReference& open,
       std::make_shared<AcquireOperation>(core, open, *lock, std::move(callback), std::move(read));
   if (undo) undo->watch_later_calls(*open->file, end_exemption);
   operation->start(id, request, parent, undo);
-  enqueue_operation(core, *open->file, std::move(operation));
+  operation->enqueue_call();
 }
 
 }  // namespace rangefs::client

@@ -135,6 +135,9 @@ std::vector<std::shared_ptr<LockOperation>> list_operations(const FileState& fil
   std::vector operations(file.submitted_lock_operations.begin(),
                          file.submitted_lock_operations.end());
   operations.insert(operations.end(), file.lock_operations.begin(), file.lock_operations.end());
+  for (const auto& [key, group] : file.wait_groups.groups) {
+    operations.insert(operations.end(), group.deferred.begin(), group.deferred.end());
+  }
   return operations;
 }
 
@@ -252,6 +255,7 @@ bool LockOperation::decode_changes(Reply& reply) {
 
 void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOperation> operation,
                        const LockOperation* predecessor) {
+  resume_deferred_call(core, file, operation->get_lock().owner);
   LockOperationList& queue = file.lock_operations;
   auto position = queue.end();
   if (predecessor != nullptr) {
@@ -289,13 +293,16 @@ void fail_lock_operations(FileState& file, const Error& error) {
   const auto operations = list_operations(file);
   file.lock_operations.clear();
   file.submitted_lock_operations.clear();
+  file.wait_groups = {};
   for (const auto& operation : operations) operation->fail_call(error);
 }
 
 void notify_lock_waiters(CoreState& core, FileState& file, std::string_view owner_name) {
-  for (const auto& operation : list_operations(file)) {
-    const auto owner = file.owners.find(operation->get_lock().owner);
-    if (owner != file.owners.end() && owner->second.name == owner_name) operation->poll_now();
+  for (const LockOperationList* list : {&file.submitted_lock_operations, &file.lock_operations}) {
+    for (const auto& operation : *list) {
+      const auto owner = file.owners.find(operation->get_lock().owner);
+      if (owner != file.owners.end() && owner->second.name == owner_name) operation->poll_now();
+    }
   }
   core.schedule_advance(file);
 }

@@ -118,6 +118,18 @@ class LockOperation : public Request {
 void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOperation> operation,
                        const LockOperation* predecessor = nullptr);
 
+/// These three are in wait_groups.cpp.
+///
+/// For a blocking lock call. Returns false, and does nothing, while the file has few calls.
+/// Otherwise it enqueues or defers `operation`, which must later call `leave_wait_group`.
+[[nodiscard]] bool join_wait_group(CoreState& core, FileState& file,
+                                   const std::shared_ptr<LockOperation>& operation);
+void leave_wait_group(CoreState& core, FileState& file, const LockOperation& operation);
+
+/// Enqueues the deferred call of `owner`, if there is one. A further call of that owner must follow
+/// it, and could give the owner a lock that blocks the first ones.
+void resume_deferred_call(CoreState& core, FileState& file, OwnerId owner);
+
 /// A copy, because acting on an operation can move it between the lists.
 [[nodiscard]] std::vector<std::shared_ptr<LockOperation>> list_operations(const FileState& file);
 

@@ -143,6 +143,7 @@ class WriteUnlockOperation final : public LockOperation {
   }
 
   void restore_locks() {
+    core_.lock_search = {};
     for (HeldLock lock : std::exchange(released_locks_, {})) {
       lock.range = lock.range.clip_to(lock_.range);
       if (!get_table().acquire_lock(lock)) return core_.lose_file(file_, nfs::Status::kServerFault);

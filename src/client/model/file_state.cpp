@@ -10,9 +10,16 @@ namespace {
 /// one at any moment, so its files are not examined.
 bool may_have_locks(const CoreState& core, TimePoint now) {
   const TimePoint deadline = core.session.get_lease().get_deadline();
-  const auto has_locks = [](const auto& entry) { return entry.second->locks.has_locks(); };
-  return !core.files.empty() && (now < deadline || core.last_release_time >= deadline ||
-                                 std::ranges::any_of(core.files, has_locks));
+  if (core.files.empty()) return false;
+  if (now < deadline || core.last_release_time >= deadline) return true;
+  auto& [search_deadline, file] = core.lock_search;
+  if (search_deadline != deadline || (file && (file->final_error || !file->locks.has_locks()))) {
+    const auto entry = std::ranges::find_if(
+        core.files, [](const auto& entry) { return entry.second->locks.has_locks(); });
+    search_deadline = deadline;
+    file = entry == core.files.end() ? nullptr : entry->second;
+  }
+  return file != nullptr;
 }
 
 /// It differs between clients, so that those which close their files at one instant take turns.
@@ -78,6 +85,7 @@ CoreState::~CoreState() {
   for (const auto& [handle, file] : files) {
     file->lock_operations.clear();
     file->submitted_lock_operations.clear();
+    file->wait_groups = {};
     file->close_callbacks.clear();
     file->uncommitted = {};
     file->read_ahead.fetches.clear();

@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <list>
+#include <map>
 
 #include "client/cache/file_cache.h"
 #include "client/cache/scan_detector.h"
@@ -30,6 +31,18 @@ struct OwnerState {
   /// Of the owner's operations that are with the session. Overlapping ones are never in flight
   /// together, so replies cannot be applied in a different order than the server's.
   absl::btree_map<uint64_t, uint64_t> busy_ranges;  ///< First offset by last offset.
+};
+
+/// See locking/wait_groups.cpp.
+struct WaitGroups {
+  using Key = std::tuple<uint64_t, uint64_t, LockKind>;
+  struct Group {
+    size_t active_count = 0;
+    LockOperationList deferred;
+  };
+
+  std::map<Key, Group> groups;
+  std::map<OwnerId, LockOperationList::iterator> deferred_calls;
 };
 
 /// Writes that the server acknowledged but could lose in a crash (RFC 8881 section 18.32.3). They
@@ -138,6 +151,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
   LockOperationList lock_operations;
   /// The others. They are kept apart so that scheduling does not visit them.
   LockOperationList submitted_lock_operations;
+  WaitGroups wait_groups;
   size_t submitted_release_count = 0;
   /// Unlocks that have reported success, and will split a lock of the table.
   size_t pending_split_count = 0;
@@ -286,6 +300,13 @@ struct CoreState : CoreContext, SessionListener {
   /// Of the latest unlock or close that dropped a lock, apart from those of the fast path, which
   /// all precede the lease deadline. A lock that was held past the deadline may have been lost.
   TimePoint last_release_time = TimePoint::min();
+  /// Past `deadline` the core grants nothing, so the search for a file with locks is repeated only
+  /// once that `file` has none. It is null if the search has found none.
+  struct LockSearch {
+    std::optional<TimePoint> deadline;
+    FileReference file;
+  };
+  mutable LockSearch lock_search;
   /// From then on this core may find that it has lost a lock, which ends the other cores' locks
   /// too.
   TimePoint fencing_deadline = TimePoint::max();
