@@ -177,10 +177,13 @@ rangefs_status rangefs_list_extended_attributes(rangefs_client* client, const ch
 enum {
   RANGEFS_OPEN_READ = 1,
   RANGEFS_OPEN_WRITE = 2,
-  RANGEFS_OPEN_CREATE = 4,        /* Create the file with `mode` if it is missing. */
-  RANGEFS_OPEN_EXCLUSIVE = 8,     /* Create the file; fail with EEXIST if it exists. */
-  RANGEFS_OPEN_TRUNCATE = 16,     /* Set its size to 0. */
-  RANGEFS_OPEN_NO_DELEGATION = 32 /* The file is known to be shared. */
+  RANGEFS_OPEN_CREATE = 4,         /* Create the file with `mode` if it is missing. */
+  RANGEFS_OPEN_EXCLUSIVE = 8,      /* Create the file; fail with EEXIST if it exists. */
+  RANGEFS_OPEN_TRUNCATE = 16,      /* Set its size to 0. */
+  RANGEFS_OPEN_NO_DELEGATION = 32, /* The file is known to be shared. */
+  /* For rangefs_begin_open: the thread unlocks nothing until the request has completed. As with
+   * rangefs_open, a truncation or creation then does not delay the unlocks of other threads. */
+  RANGEFS_OPEN_CALLER_WAITS = 64
 };
 
 /* `timeout_ns` bounds the wait for a recall, a grace period or an unreachable server. */

@@ -164,14 +164,18 @@ class Client:
         file = File(self)
         owner = file._take_owner()
         lock_type = _native.SHARED if shared else _native.EXCLUSIVE
-        self._open_file(
-            file,
-            library.rangefs_begin_open_and_lock,
-            *(path, mode, permissions, delegation),
-            *(owner, *byte_range, lock_type, _native.convert_timeout(timeout)),
-            *(buffer, length, read_size),
-        )
-        return file, Lock(file, owner, byte_range), bytes(memoryview(buffer)[: read_size.value])
+        try:
+            self._open_file(
+                file,
+                library.rangefs_begin_open_and_lock,
+                *(path, mode, permissions, delegation),
+                *(owner, *byte_range, lock_type, _native.convert_timeout(timeout)),
+                *(buffer, length, read_size),
+            )
+            return file, Lock(file, owner, byte_range), bytes(memoryview(buffer)[: read_size.value])
+        except BaseException:
+            file.close()
+            raise
 
     def _open_file(
         self,
@@ -187,11 +191,12 @@ class Client:
             raise ValueError(f"mode={mode!r} must be one of {', '.join(_OPEN_FLAGS)}")
         self._files[id(file)] = file
         request = ctypes.c_void_p()
+        flags = _OPEN_FLAGS[mode] | _native.OPEN_CALLER_WAITS
         try:
             status = begin_call(
                 self._get_handle(),
                 encode_text(path),
-                _OPEN_FLAGS[mode] | (0 if delegation else _native.OPEN_NO_DELEGATION),
+                flags | (0 if delegation else _native.OPEN_NO_DELEGATION),
                 _convert_permissions(permissions),
                 *arguments,
                 file._handle,

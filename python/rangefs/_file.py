@@ -53,21 +53,26 @@ class Lock:
     it never affects another Lock, and, like threading.Lock, it is not reentrant.
     """
 
-    __slots__ = ("_file", "_owners", "_range")
+    __slots__ = ("_file", "_owner", "_owners", "_range")
 
     def __init__(self, file: "File", owner: int, byte_range: tuple[int, int]) -> None:
         self._file = file
+        self._owner = owner
         self._owners = [owner]  # Emptied atomically by the first release.
         self._range = byte_range
 
     def release(self) -> None:
         """Releases the lock, once. Raises LockLostError if the server has revoked it."""
-        try:
-            owner = self._owners.pop()
-        except IndexError:
-            return
         file = self._file
-        status = library.rangefs_unlock(file._handle, owner, *self._range)
+        try:
+            try:
+                owner = self._owners.pop()
+            except IndexError:
+                return
+            status = library.rangefs_unlock(file._handle, owner, *self._range)
+        except BaseException:  # From a signal handler. The unlock can be repeated.
+            self._owners.append(self._owner)
+            raise
         if status == _native.OK:
             file._idle_owners.append(owner)
         elif not file.closed or file.is_lost:
@@ -79,17 +84,27 @@ class Lock:
         If the write fails, the lock stays held.
         """
         arguments = _convert_data(data, stable)
-        try:
-            owner = self._owners.pop()
-        except IndexError:
-            raise RuntimeError("the lock has been released") from None
         file = self._file
+        owner = None
         try:
-            file._call_library(library.rangefs_write_and_unlock, owner, *self._range, *arguments)
+            try:
+                owner = self._owners.pop()
+            except IndexError:
+                pass
+            else:
+                function = library.rangefs_write_and_unlock
+                file._call_library(function, owner, *self._range, *arguments)
         except BaseException:
-            self._owners.append(owner)
+            self._owners.append(self._owner)
             raise
+        if owner is None:
+            raise RuntimeError("the lock has been released")
         file._idle_owners.append(owner)
+
+    def _undo_grant(self) -> None:
+        """Releases the lock, if it may be granted, for a call that ends with an exception."""
+        if self._owners:
+            library.rangefs_unlock_all(self._file._handle, self._owners.pop())
 
     def __enter__(self) -> Self:
         return self
@@ -140,7 +155,13 @@ class File:
         Signals, such as Ctrl-C, interrupt the wait.
         """
         byte_range = convert_range(offset, length)
-        return self._acquire_lock(byte_range, shared, timeout, library.rangefs_begin_lock)
+        lock = Lock(self, self._take_owner(), byte_range)
+        try:
+            self._acquire_lock(lock, shared, timeout, library.rangefs_begin_lock)
+            return lock
+        except BaseException:
+            lock._undo_grant()
+            raise
 
     def lock_and_read(
         self, offset: int, length: int, *, shared: bool = False, timeout: float | None = None
@@ -150,10 +171,13 @@ class File:
         buffer = ctypes.create_string_buffer(length)
         read_size = ctypes.c_size_t()
         begin_call = library.rangefs_begin_lock_and_read
-        lock = self._acquire_lock(
-            byte_range, shared, timeout, begin_call, buffer, length, read_size
-        )
-        return lock, bytes(memoryview(buffer)[: read_size.value])
+        lock = Lock(self, self._take_owner(), byte_range)
+        try:
+            self._acquire_lock(lock, shared, timeout, begin_call, buffer, length, read_size)
+            return lock, bytes(memoryview(buffer)[: read_size.value])
+        except BaseException:
+            lock._undo_grant()
+            raise
 
     def _take_owner(self) -> int:
         try:
@@ -165,35 +189,34 @@ class File:
 
     def _acquire_lock(
         self,
-        byte_range: tuple[int, int],
+        lock: Lock,
         shared: bool,
         timeout: float | None,
         begin_call: Callable[..., int],
         *read_arguments: object,
-    ) -> Lock:
+    ) -> None:
         timeout_ns = _native.convert_timeout(timeout)
         lock_type = _native.SHARED if shared else _native.EXCLUSIVE
-        owner = self._take_owner()
         request = ctypes.c_void_p()
         thread_id = threading.get_ident()
         try:
             self._calling_threads.append(thread_id)
             handle = self._get_handle()
             status = begin_call(
-                handle, owner, *byte_range, lock_type, timeout_ns, *read_arguments, request
+                handle, lock._owner, *lock._range, lock_type, timeout_ns, *read_arguments, request
             )
             if status == _native.PENDING:
                 status = _native.wait_for_request(request, lambda: self.closed)
         except BaseException:
             if _native.abandon_request(request):
-                library.rangefs_unlock_all(self._handle, owner)
+                lock._undo_grant()
+            lock._owners.clear()
             raise
         finally:
             self._calling_threads.remove(thread_id)
         if status != _native.OK:
-            self._idle_owners.append(owner)
+            self._idle_owners.append(lock._owners.pop())
             check_status(status)
-        return Lock(self, owner, byte_range)
 
     def test_lock(
         self, offset: int = 0, length: int | None = None, *, shared: bool = False

@@ -12,7 +12,8 @@ target_link_libraries(rangefs_shared PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,rangef
                                              absl::strings fmt::fmt)
 target_link_options(rangefs_shared PRIVATE
                     LINKER:--version-script=${CMAKE_CURRENT_BINARY_DIR}/exports.map
-                    LINKER:-Bsymbolic-functions)
+                    LINKER:-Bsymbolic-functions
+                    LINKER:-z,nodelete)  # Its detached threads can outlive the last client.
 
 include(GNUInstallDirs)
 install(TARGETS rangefs_shared EXPORT rangefs INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})

@@ -9,14 +9,6 @@ using namespace rangefs::client;
 
 namespace {
 
-/// Returns the status of `call(client, node)` for the file at `path`.
-rangefs_status run_path_call(rangefs_client* client, const char* path, const auto& call) {
-  return run_call(client, [&] {
-    const auto node = client->client->resolve_path(convert_path(path));
-    return node ? call(*client->client, *node) : report_error(node.error());
-  });
-}
-
 bool is_default_acl(rangefs_acl_type type) {
   require_argument(type == RANGEFS_ACCESS_ACL || type == RANGEFS_DEFAULT_ACL,
                    "type is not a rangefs_acl_type");
@@ -46,9 +38,11 @@ rangefs_status change_attribute(rangefs_client* client, const char* path, const 
 
 rangefs_status rangefs_get_acl(rangefs_client* client, const char* path, rangefs_acl_type type,
                                char* text, size_t size) {
-  return run_path_call(client, path, [&](Client& /*connection*/, const Node& node) {
+  return run_call(client, [&] {
+    const auto node = client->client->resolve_path(convert_path(path));
+    if (!node) return report_error(node.error());
     const std::string& acl =
-        is_default_acl(type) ? node.attributes.default_acl : node.attributes.access_acl;
+        is_default_acl(type) ? node->attributes.default_acl : node->attributes.access_acl;
     return copy_value({acl.c_str(), acl.size() + 1}, text, size);
   });
 }
@@ -66,9 +60,12 @@ rangefs_status rangefs_set_acl(rangefs_client* client, const char* path, rangefs
 rangefs_status rangefs_get_extended_attribute(rangefs_client* client, const char* path,
                                               const char* name, void* buffer, size_t size,
                                               size_t* value_size) {
-  return run_path_call(client, path, [&](Client& connection, const Node& node) {
+  return run_call(client, [&] {
     require_argument(name != nullptr && value_size != nullptr, "name or value_size is NULL");
-    const auto value = connection.get_extended_attribute(node.handle, name);
+    const auto value =
+        call_on_path(*client->client, path, [&](Client& connection, const Handle& handle) {
+          return connection.get_extended_attribute(handle, name);
+        });
     if (!value) return report_error(value.error());
     *value_size = value->size();
     return copy_value(*value, buffer, size);
@@ -78,9 +75,12 @@ rangefs_status rangefs_get_extended_attribute(rangefs_client* client, const char
 rangefs_status rangefs_list_extended_attributes(rangefs_client* client, const char* path,
                                                 char*** names) {
   if (names != nullptr) *names = nullptr;
-  return run_path_call(client, path, [&](Client& connection, const Node& node) {
+  return run_call(client, [&] {
     require_argument(names != nullptr, "names is NULL");
-    const auto list = connection.list_extended_attributes(node.handle);
+    const auto list =
+        call_on_path(*client->client, path, [](Client& connection, const Handle& handle) {
+          return connection.list_extended_attributes(handle);
+        });
     if (list) *names = pack_names(*list);
     return report_result(list);
   });

@@ -2,7 +2,9 @@
 
 #include <pthread.h>
 
+#include <array>
 #include <cerrno>
+#include <climits>
 
 namespace rangefs::c_api {
 namespace {
@@ -13,7 +15,8 @@ uint64_t fork_generation = 0;  // Written only in a new child, which has one thr
 [[maybe_unused]] const int kForkHandlerResult =
     pthread_atfork(nullptr, nullptr, [] { ++fork_generation; });
 
-thread_local std::string last_error_message;
+/// It has no destructor, because exit handlers run after those of thread-local objects.
+thread_local std::array<char, PATH_MAX + 512> last_error_message;
 thread_local int last_errno = 0;
 thread_local bool is_last_outcome_unknown = false;
 
@@ -51,9 +54,12 @@ rangefs_status report_error(const client::Error& error) noexcept {
   last_errno = client::get_errno(error);
   is_last_outcome_unknown = error.is_outcome_unknown;
   try {
-    last_error_message = client::format_error(error);
+    // The cause is at the end.
+    const std::string message = client::format_error(error);
+    const size_t size = std::min(message.size(), last_error_message.size() - 1);
+    last_error_message[message.copy(last_error_message.data(), size, message.size() - size)] = 0;
   } catch (const std::bad_alloc&) {
-    last_error_message.clear();
+    last_error_message[0] = 0;
   }
   return convert_error_code(error.code);
 }
@@ -87,7 +93,7 @@ char** pack_names(const std::vector<std::string>& names) {
 
 const char* rangefs_get_version() { return RANGEFS_VERSION; }
 
-const char* rangefs_get_error_message() { return rangefs::c_api::last_error_message.c_str(); }
+const char* rangefs_get_error_message() { return rangefs::c_api::last_error_message.data(); }
 
 int rangefs_get_errno() { return rangefs::c_api::last_errno; }
 

@@ -7,6 +7,7 @@
 #include <memory>
 #include <stdexcept>
 
+#include "client/path_retry.h"
 #include "rangefs/client.h"
 #include "rangefs/rangefs.h"
 
@@ -69,6 +70,15 @@ rangefs_status run_call(const ProcessBound* object, const Function& function) no
 inline std::string_view convert_path(const char* path) {
   require_argument(path != nullptr, "path is NULL");
   return path;
+}
+
+/// Returns the result of `call(client, handle)` for the file at `path`.
+auto call_on_path(client::Client& client, const char* path, const auto& call) {
+  return client::repeat_while_stale([&] {
+    return client.resolve_path(convert_path(path)).and_then([&](const client::Node& node) {
+      return call(client, node.handle);
+    });
+  });
 }
 
 /// One allocation: the NULL-terminated array, then the strings that it points to.

@@ -83,6 +83,19 @@ uint32_t get_type_bits(FileType type) {
   return kTypeBits.at(static_cast<size_t>(type));
 }
 
+Result<std::vector<std::string>> list_entry_names(Client& client, const Handle& directory) {
+  std::vector<std::string> names;
+  for (uint64_t cookie = 0;;) {
+    auto page = client.read_directory(directory, cookie);
+    if (!page) return tl::make_unexpected(page.error());
+    for (auto& entry : page->entries) {
+      names.push_back(std::move(entry.name));
+      cookie = entry.cookie;
+    }
+    if (page->is_last) return names;
+  }
+}
+
 }  // namespace
 
 rangefs_status rangefs_connect(const char* addresses, const rangefs_client_options* options,
@@ -177,20 +190,9 @@ rangefs_status rangefs_list_directory(rangefs_client* client, const char* path, 
   return run_call(client, [&] {
     require_argument(names != nullptr, "names is NULL");
     *names = nullptr;
-    const auto directory = client->client->resolve_path(convert_path(path));
-    if (!directory) return report_error(directory.error());
-    std::vector<std::string> entry_names;
-    for (uint64_t cookie = 0;;) {
-      auto page = client->client->read_directory(directory->handle, cookie);
-      if (!page) return report_error(page.error());
-      for (auto& entry : page->entries) {
-        entry_names.push_back(std::move(entry.name));
-        cookie = entry.cookie;
-      }
-      if (page->is_last) break;
-    }
-    *names = pack_names(entry_names);
-    return RANGEFS_OK;
+    const auto entry_names = call_on_path(*client->client, path, list_entry_names);
+    if (entry_names) *names = pack_names(*entry_names);
+    return report_result(entry_names);
   });
 }
 

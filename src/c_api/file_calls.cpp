@@ -6,6 +6,7 @@
 
 #include "c_api/call_support.h"
 #include "client/driver/deadlock_detector.h"
+#include "client/driver/driver.h"
 
 using namespace rangefs::c_api;
 using namespace rangefs::client;
@@ -22,7 +23,7 @@ namespace {
 
 OpenOptions convert_open_options(uint32_t flags, uint32_t mode, int64_t timeout_ns) {
   constexpr uint32_t kAccessFlags = RANGEFS_OPEN_READ | RANGEFS_OPEN_WRITE;
-  require_argument(flags < 2 * RANGEFS_OPEN_NO_DELEGATION, "flags has an unknown bit");
+  require_argument(flags < 2 * RANGEFS_OPEN_CALLER_WAITS, "flags has an unknown bit");
   require_argument((flags & kAccessFlags) != 0,
                    "flags has neither RANGEFS_OPEN_READ nor RANGEFS_OPEN_WRITE");
   OpenOptions options{.access = static_cast<Access>(flags & kAccessFlags),
@@ -268,6 +269,7 @@ rangefs_status rangefs_begin_open(rangefs_client* client, const char* path, uint
                                   rangefs_request** request) {
   return run_call(client, [&] {
     prepare_open(path, file);
+    const BlockedCallerScope scope{(flags & RANGEFS_OPEN_CALLER_WAITS) != 0};
     return begin_open(*client, path, convert_open_options(flags, mode, timeout_ns), file, request);
   });
 }

@@ -16,6 +16,7 @@
 #include "client/driver/open_file.h"
 #include "client/driver/routed_call.h"
 #include "client/fencing/mutation.h"
+#include "client/path_retry.h"
 #include "client/session/errors.h"
 
 namespace rangefs::client {
@@ -342,9 +343,12 @@ Result<Attributes> Client::set_path_attributes(std::string_view path,
                                                const AttributeChanges& changes,
                                                const Caller& caller) {
   const FenceStamp stamp = get_fence_stamp(*driver_);
-  return resolve_path(path, caller).and_then([&](const Node& node) {
-    return call_on_entry<Attributes>(*driver_, node.handle, path, [&](CoreState& core, auto done) {
-      client::set_attributes(core, node.handle, changes, caller, std::move(done), stamp);
+  return repeat_while_stale([&] {
+    return resolve_path(path, caller).and_then([&](const Node& node) {
+      return call_on_entry<Attributes>(
+          *driver_, node.handle, path, [&](CoreState& core, auto done) {
+            client::set_attributes(core, node.handle, changes, caller, std::move(done), stamp);
+          });
     });
   });
 }
@@ -390,9 +394,12 @@ Result<void> Client::change_path_extended_attribute(std::string_view path,
                                                     const ExtendedAttributeChange& change,
                                                     const Caller& caller) {
   const FenceStamp stamp = get_fence_stamp(*driver_);
-  return resolve_path(path, caller).and_then([&](const Node& node) {
-    return call_on_entry<void>(*driver_, node.handle, path, [&](CoreState& core, auto done) {
-      client::change_extended_attribute(core, node.handle, change, caller, std::move(done), stamp);
+  return repeat_while_stale([&] {
+    return resolve_path(path, caller).and_then([&](const Node& node) {
+      return call_on_entry<void>(*driver_, node.handle, path, [&](CoreState& core, auto done) {
+        client::change_extended_attribute(core, node.handle, change, caller, std::move(done),
+                                          stamp);
+      });
     });
   });
 }
@@ -451,25 +458,31 @@ Result<void> Client::rename(const Handle& source_directory, std::string_view sou
 Result<Node> Client::create_path(std::string_view path, const NodeSpecification& specification,
                                  const Caller& caller) {
   const FenceStamp stamp = get_fence_stamp(*driver_);
-  return resolve_parent(*driver_, path, caller).and_then([&](const Entry& entry) {
-    return create_entry(*driver_, entry, specification, caller, stamp);
+  return repeat_while_stale([&] {
+    return resolve_parent(*driver_, path, caller).and_then([&](const Entry& entry) {
+      return create_entry(*driver_, entry, specification, caller, stamp);
+    });
   });
 }
 
 Result<void> Client::remove_path(std::string_view path, const Caller& caller) {
   const FenceStamp stamp = get_fence_stamp(*driver_);
-  return resolve_parent(*driver_, path, caller).and_then([&](const Entry& entry) {
-    return remove_entry(*driver_, entry, caller, stamp);
+  return repeat_while_stale([&] {
+    return resolve_parent(*driver_, path, caller).and_then([&](const Entry& entry) {
+      return remove_entry(*driver_, entry, caller, stamp);
+    });
   });
 }
 
 Result<void> Client::rename_path(std::string_view source_path, std::string_view target_path,
                                  const Caller& caller) {
   const FenceStamp stamp = get_fence_stamp(*driver_);
-  const Result<Entry> source = resolve_parent(*driver_, source_path, caller);
-  if (!source) return tl::make_unexpected(source.error());
-  return resolve_parent(*driver_, target_path, caller).and_then([&](const Entry& target) {
-    return rename_entry(*driver_, *source, target, caller, stamp);
+  return repeat_while_stale([&]() -> Result<void> {
+    const Result<Entry> source = resolve_parent(*driver_, source_path, caller);
+    if (!source) return tl::make_unexpected(source.error());
+    return resolve_parent(*driver_, target_path, caller).and_then([&](const Entry& target) {
+      return rename_entry(*driver_, *source, target, caller, stamp);
+    });
   });
 }
 

@@ -65,6 +65,7 @@ void submit_part(CoreState& core, const std::shared_ptr<CopyCall>& call, uint64_
   request->is_recorded = true;
   request->minor_version = 2;
   request->requires_open = true;
+  request->requires_extensions = true;
   request->may_send = call->may_send;
   request->bind_to_file(*call->open->file);
   request->bind_to_source(*call->source.open->file);
@@ -82,7 +83,6 @@ Result<void> check_copy(CoreState& core, const OpenInstance& open, const CopySou
     return tl::make_unexpected(make_errno_error(
         EFBIG, fmt::format("copy source_offset={} offset={}", source.range.offset, offset)));
   }
-  if (!core.session.has_extensions()) return tl::make_unexpected(make_errno_error(EOPNOTSUPP));
   return check_open(core, *source.open, nfs::kShareRead);
 }
 

@@ -463,6 +463,11 @@ class OpenRequest final : public Request {
       return fail_call(convert_status(status));
     if (is_transient(status)) return core_.session.retry_later(shared_from_this());
     if (status == Status::kNoEnt && is_creation_fenced_) return fail_call(make_fence_error());
+    if (status == Status::kStale && !creation_ && named_open_) {
+      std::tie(location_, options_.creation) = *std::exchange(named_open_, std::nullopt);
+      if (is_recorded) fixed_call_serial = core_.session.allocate_call_serial();
+      return core_.session.submit(shared_from_this());
+    }
     if (status != Status::kStale || !creation_) return handle_failure(convert_status(status));
     if (creation_->second == Creation::kCreateNew) {
       return handle_failure(
@@ -486,6 +491,9 @@ class OpenRequest final : public Request {
 
   void handle_redundant_open(Status status) {
     FileState* known_file = core_.find_file(file_->handle);
+    if (!location_.components.empty() && options_.creation != Creation::kCreateNew) {
+      named_open_.emplace(location_, options_.creation);
+    }
     location_ = {open_->node.handle};
     options_.creation = Creation::kOpenExisting;
     if (cancellation_.error || status != Status::kOk) {
@@ -608,6 +616,8 @@ class OpenRequest final : public Request {
   LockChangeList lock_changes_;
   std::optional<std::pair<Location, Creation>>
       creation_;  // Of a file that is now opened by handle.
+  /// Of an open by name that continues by handle. It starts over if that file is removed.
+  std::optional<std::pair<Location, Creation>> named_open_;
   uint64_t read_offset_ = options_.first_lock.value_or(LockRequest{}).range.offset;
   std::optional<MutationToken> creation_token_;  // Set while an attempt may create the file.
   bool is_creation_fenced_ = false;

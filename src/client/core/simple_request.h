@@ -43,6 +43,10 @@ class SimpleRequest final : public Request {
     if (!callback_ || defer_during_recovery(core_, pin_.get(), *this)) return false;
     if (source_pin_.get() != nullptr && defer_during_recovery(core_, source_pin_.get(), *this))
       return false;
+    if (requires_extensions && !core_.session.has_extensions()) {
+      handle_failure(make_errno_error(EOPNOTSUPP));
+      return false;
+    }
     if (may_send && !may_send()) {
       handle_failure({.code = ErrorCode::kCancelled});
       return false;
@@ -78,8 +82,9 @@ class SimpleRequest final : public Request {
   /// Completes a call that took effect, but whose reply was lost. Required unless T is void.
   std::function<void(const nfs::FindCallResult&, Callback<T>)> recover;
   bool requires_open = false;
-  bool may_wait = true;        ///< If false, it fails with EAGAIN instead of a retry.
-  std::stop_token stop_token;  ///< Checked before each attempt.
+  bool requires_extensions = false;  ///< They are unknown until the session is ready.
+  bool may_wait = true;              ///< If false, it fails with EAGAIN instead of a retry.
+  std::stop_token stop_token;        ///< Checked before each attempt.
   /// If set, it runs just before each attempt is encoded, and cancels the request by returning
   /// false.
   std::function<bool()> may_send;

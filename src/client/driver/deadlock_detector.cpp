@@ -54,8 +54,8 @@ using ProcessKey = std::pair<const Driver*, uint32_t>;
 
 struct Snapshot {
   std::map<ProcessKey, WaitingProcess> processes;
-  absl::btree_set<int> epoll_descriptors;
-  uint64_t started_call_count = 0;  ///< Of all drivers.
+  absl::btree_set<pid_t> waiting_thread_ids;  ///< /proc does not tell a non-dumpable process.
+  uint64_t started_call_count = 0;            ///< Of all drivers.
   size_t wait_count = 0;
   bool has_unbounded_wait = false;
 };
@@ -91,10 +91,11 @@ Snapshot take_snapshot() {
   Snapshot snapshot;
   uint64_t finished_call_count = 0;
   for (const std::shared_ptr<Driver>& driver : list_drivers()) {
-    for (const int epoll : driver->list_epoll_descriptors())
-      snapshot.epoll_descriptors.insert(epoll);
     finished_call_count += driver->get_finished_call_count();
     driver->visit_cores([&](CoreState& core) { add_waits(snapshot, driver, core); });
+    for (const pid_t thread_id : driver->list_waiting_thread_ids()) {
+      snapshot.waiting_thread_ids.insert(thread_id);
+    }
     snapshot.started_call_count += driver->get_started_call_count();
   }
   // A thread in any other call looks in /proc like one that waits for a lock.
@@ -114,7 +115,7 @@ std::optional<uint64_t> examine_own_threads(const Snapshot& snapshot) {
   uint64_t switch_count = 0;
   for (const ThreadState& state : states) {
     if (state.thread_id == gettid() || registry.waiting_thread_ids.contains(state.thread_id) ||
-        snapshot.epoll_descriptors.contains(state.epoll_descriptor)) {
+        snapshot.waiting_thread_ids.contains(state.thread_id)) {
       continue;
     }
     if (!state.awaits_sibling) return std::nullopt;

@@ -42,6 +42,8 @@ constexpr Duration kBackgroundConnectTimeout = 500ms;
 /// Room for the largest record behind the start of another. Only the pages in use are resident.
 constexpr size_t kReceiveBufferSize = 2 * (kRecordMarkerSize + kMaxRecordSize);
 constexpr size_t kMaxReceiveSize = kReceiveBufferSize / 2;
+/// Above what the streams of one large write need.
+constexpr size_t kMaxIdleOutputCapacity = size_t{32} << 20;
 constexpr size_t kMaxNameSize = 256;
 /// Keeps a steady stream of callbacks from capturing an application's thread, or from keeping the
 /// background thread away from the sockets and the timer.
@@ -124,6 +126,14 @@ CoreOptions make_core_options(const ClientOptions& options, InstanceFile* instan
 struct Driver::Connection {
   Connection(Stream connected_stream, std::shared_ptr<char[]> input_buffer)
       : stream(std::move(connected_stream)), input(std::move(input_buffer)) {}
+
+  /// Requires that all output is sent.
+  void release_large_buffers() {
+    if (output.capacity() + unsent_output.capacity() <= kMaxIdleOutputCapacity) return;
+    std::string{}.swap(output);
+    std::string{}.swap(unsent_output);
+    sent_size = 0;
+  }
 
   Stream stream;
   uid_t user_id = get_socket_owner(stream.get_descriptor());
@@ -537,6 +547,13 @@ void Driver::visit_cores(absl::FunctionRef<void(CoreState&)> visit) {
   });
 }
 
+std::vector<pid_t> Driver::list_waiting_thread_ids() {
+  std::vector<pid_t> thread_ids{background_thread_id_};
+  const Lock lock{mutex_};
+  for (const PendingCall& call : blocking_calls_) thread_ids.push_back(call.thread_id);
+  return thread_ids;
+}
+
 Statistics Driver::get_statistics() {
   if (is_inherited()) return {};
   const Lock lock{mutex_};
@@ -747,6 +764,7 @@ void Driver::wake_waiter(Waiter& waiter) {
 
 void Driver::run_background_thread() {
   pthread_setname_np(pthread_self(), "rangefs-client");
+  background_thread_id_ = gettid();
   Lock lock{mutex_};
   while (!is_stopping_) {
     poll_events(lock, background_epoll_.get());
@@ -866,7 +884,10 @@ void Driver::send_output(Lock& lock, Channel& channel) {
   Connection& connection = *reference;
   while (!connection.is_blocked && !is_halted()) {
     if (connection.sent_size == connection.unsent_output.size()) {
-      if (connection.output.empty() && !connection.stream.has_buffered_output()) return;
+      if (connection.output.empty() && !connection.stream.has_buffered_output()) {
+        connection.release_large_buffers();
+        return;
+      }
       connection.unsent_output.clear();
       connection.unsent_output.swap(connection.output);
       connection.sent_size = 0;

@@ -81,6 +81,7 @@ class Driver final : private GroupSet {
     run_or_halt(lock, [&] {
       start_call(start, /*is_caller_blocked=*/true,
                  Callback<T>{[&call](Result<T> result) { call.complete_call(std::move(result)); }});
+      if (!call.result) call.thread_id = gettid();
       wait_for_completion(lock, call.waiter);
     });
     return std::move(*call.result);
@@ -153,10 +154,9 @@ class Driver final : private GroupSet {
   /// callback has returned.
   [[nodiscard]] uint64_t get_started_call_count() const { return started_call_count_; }
   [[nodiscard]] uint64_t get_finished_call_count() const { return finished_call_count_; }
-  /// A thread that waits in one of these runs no code of the application.
-  [[nodiscard]] std::array<int, 2> list_epoll_descriptors() const {
-    return {caller_epoll_.get(), background_epoll_.get()};
-  }
+  /// The background thread and the blocked callers. They run the application's code only in the
+  /// callback of an unfinished call, or of an event.
+  [[nodiscard]] std::vector<pid_t> list_waiting_thread_ids();
 
   /// These require the mutex.
   void defer_action(std::function<void()> action) {
@@ -304,6 +304,7 @@ class Driver final : private GroupSet {
   UniqueFd caller_wakeup_;
   UniqueFd timer_;
   std::thread background_thread_;
+  std::atomic<pid_t> background_thread_id_ = 0;
   std::once_flag shutdown_flag_;
 
   std::mutex mutex_;

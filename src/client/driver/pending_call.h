@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <boost/intrusive/list.hpp>
 
 #include "rangefs/error.h"
@@ -16,6 +18,8 @@ class PendingCall : public boost::intrusive::list_base_hook<
   virtual void fail_call(const Error& error) = 0;
   /// Ends the call without a result, at the destruction of the driver.
   virtual void discard_call() {}
+
+  pid_t thread_id = 0;  ///< Of the caller, once it waits for the result.
 
  protected:
   ~PendingCall() = default;

@@ -12,13 +12,6 @@
 namespace rangefs::client {
 namespace {
 
-bool is_epoll_wait(long call_number) {
-#ifdef SYS_epoll_wait
-  if (call_number == SYS_epoll_wait) return true;
-#endif
-  return call_number == SYS_epoll_pwait;
-}
-
 bool is_private_memory(const std::filesystem::path& thread_path, uint64_t address) {
   std::ifstream maps{thread_path / "maps"};
   uint64_t start = 0;
@@ -37,7 +30,6 @@ void read_system_call(const std::filesystem::path& thread_path, ThreadState& sta
   std::array<uint64_t, 4> arguments{};
   file >> number >> std::hex >> arguments[0] >> arguments[1] >> arguments[2] >> arguments[3];
   if (!file) return;
-  if (is_epoll_wait(number)) state.epoll_descriptor = static_cast<int>(arguments[0]);
   const auto [address, operation, value, timeout] = arguments;
   const auto command = static_cast<int>(operation) & FUTEX_CMD_MASK;
   if (number != SYS_futex || timeout != 0 ||

@@ -13,7 +13,6 @@ struct ThreadState {
   /// It waits, without a timeout, for another thread of its process: for a mutex, a condition or a
   /// join. False too if this process may not trace it.
   bool awaits_sibling = false;
-  int epoll_descriptor = -1;  ///< In which it waits.
   uint64_t switch_count = 0;  ///< Changes whenever it has run.
 };
 
