@@ -35,7 +35,7 @@ void TransferStream::handle_reply(Reply& reply) {
   if (count || reply.get_status() != nfs::Status::kOk)
     piggyback_.handle_reply(core_.session, reply);
   if (count) return advance_stream(*count);
-  if (is_transient(reply.get_status())) {
+  if (needs_retry(reply.get_status())) {
     if (core_.final_error) return handle_failure(*core_.final_error);
     return core_.session.retry_later(shared_from_this());
   }
@@ -72,10 +72,6 @@ void TransferStream::advance_stream(size_t size) {
 
 bool TransferStream::select_chunk() {
   if (position_ >= end_position_) {
-    const bool is_short =
-        transfer_.next_position + core_.session.get_max_io_size() > transfer_.size;
-    // The stream that remains last takes it.
-    if (is_short && transfer_.defers_short_chunk && transfer_.stream_count > 1) return false;
     position_ = transfer_.next_position;
     transfer_.next_position = end_position_ = position_ + core_.session.get_max_io_size();
   }
@@ -85,6 +81,7 @@ bool TransferStream::select_chunk() {
 
 void TransferStream::finish_stream() {
   piggyback_.resubmit_requests(core_.session);
+  handle_stream_end();
   if (--transfer_.stream_count > 0) return;
   transfer_.pin.release();
   complete_transfer();

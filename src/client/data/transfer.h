@@ -3,6 +3,7 @@
 // What reads and writes have in common: the division of one call into concurrent requests.
 
 #include "client/model/file_state.h"
+#include "client/session/errors.h"
 
 namespace rangefs::client {
 
@@ -23,9 +24,6 @@ struct Transfer {
   OpenReference open;
   uint64_t offset = 0;
   size_t size = 0;  ///< A read lowers it at the end of the file.
-  /// A short last chunk waits for the others. Otherwise a write's could fit after a larger chunk
-  /// was refused for lack of space, and leave a hole.
-  bool defers_short_chunk = false;
 
   FilePin pin;
   size_t next_position = 0;
@@ -51,6 +49,9 @@ class TransferStream : public Request {
   virtual std::optional<size_t> decode_chunk(Reply& reply, size_t position, uint32_t size) = 0;
   /// Follows each `encode_chunk` at least once, whatever became of the request.
   virtual void end_attempt() = 0;
+  /// Whether the chunk, whose `decode_chunk` has failed with `status`, is sent again.
+  [[nodiscard]] virtual bool needs_retry(nfs::Status status) const { return is_transient(status); }
+  virtual void handle_stream_end() {}
   /// Called on the stream that ends last.
   virtual void complete_transfer() = 0;
 

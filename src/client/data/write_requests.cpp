@@ -31,8 +31,15 @@ struct WriteCall : Transfer {
   Callback<void> callback;
   std::function<bool()> may_send;
   bool is_changing = false;  ///< A WRITE has been sent.
+  size_t written_size = 0;   ///< Of the prefix of `data` that the server has acknowledged.
+  std::map<size_t, size_t> later_parts;  ///< The other acknowledged sizes, by position.
+  std::optional<uint64_t> file_size;     ///< As a chunk of this call has found it.
+  std::vector<std::shared_ptr<Request>> waiting_streams;  ///< Until one of those changes.
 };
 
+/// A chunk must not extend the file past an earlier one that is refused, which would leave a hole.
+/// So the first unacknowledged chunk asks for the size, and a later one past that size is
+/// conditional: the file must end exactly at its offset.
 class WriteStream final : public TransferStream {
  public:
   WriteStream(CoreState& core, std::shared_ptr<WriteCall> call)
@@ -47,16 +54,66 @@ class WriteStream final : public TransferStream {
     // The earlier writes have survived too, and their resend would replace this one.
     confirm_writes(core_, file_, earlier_serial_);
     file_.cache.invalidate_range(call_->offset + get_position(), get_attempt_size());
+    record_progress(get_attempt_size());
     advance_stream(get_attempt_size());
   }
 
  private:
+  enum class Prefix : uint8_t { kNone, kSizeQuery, kSizeCheck };
+
   [[nodiscard]] LockRange get_chunk_range() const {
     const uint64_t offset = call_->offset + get_position();
     return {offset, offset + get_attempt_size() - 1};
   }
 
+  void record_progress(size_t size) {
+    if (call_->size == size) return;
+    call_->later_parts[get_position()] = size;
+    while (const auto part = call_->later_parts.extract(call_->written_size)) {
+      call_->written_size += part.mapped();
+    }
+    resume_waiting_streams();
+  }
+
+  void resume_waiting_streams() {
+    for (auto& stream : std::exchange(call_->waiting_streams, {})) {
+      core_.session.submit(std::move(stream));
+    }
+  }
+
+  void handle_stream_end() override { resume_waiting_streams(); }
+
+  [[nodiscard]] bool needs_retry(nfs::Status status) const override {
+    return is_transient(status) || (prefix_ == Prefix::kSizeCheck && has_failed_size_check_);
+  }
+
+  void encode_prefix(CallBuilder& builder, size_t position, uint32_t size) {
+    const uint64_t offset = call_->offset + position;
+    prefix_ = Prefix::kNone;
+    if (position == call_->written_size) {
+      if (position + size == call_->size || (call_->file_size && !has_failed_size_check_)) return;
+      prefix_ = Prefix::kSizeQuery;
+      builder.add_operations(nfs::GetAttrArgs{{nfs::Attr::kSize}});
+    } else if (offset > *call_->file_size) {
+      prefix_ = Prefix::kSizeCheck;
+      builder.add_operations(nfs::VerifyArgs{{{nfs::Attr::kSize}, encode_xdr(offset)}});
+    }
+  }
+
+  void decode_prefix(Reply& reply) {
+    has_failed_size_check_ = prefix_ == Prefix::kSizeCheck && !reply.take_result() &&
+                             reply.get_status() == nfs::Status::kNotSame;
+    if (nfs::Attributes attributes;
+        prefix_ == Prefix::kSizeQuery && reply.take_result(attributes)) {
+      call_->file_size = attributes.size;
+    }
+  }
+
   bool defer_chunk() override {
+    if (get_position() != call_->written_size && (!call_->file_size || has_failed_size_check_)) {
+      call_->waiting_streams.push_back(shared_from_this());
+      return true;
+    }
     if (defer_overlapping_write(file_, get_chunk_range(), *this)) return true;
     if (!call_->may_send || call_->may_send()) return false;
     handle_failure({.code = ErrorCode::kCancelled});
@@ -76,6 +133,7 @@ class WriteStream final : public TransferStream {
     if (call_->size <= kMaxCachedWriteSize && may_cache_bytes(core_, file_, offset, size)) {
       file_.cache.track_io(io_, offset, size);
     }
+    encode_prefix(builder, position, size);
     call_->token.add_operation(
         builder, nfs::WriteArgs{file_.open_stateid, offset, convert_stability(*attempt_),
                                 view_data(call_->data.subspan(position, size))});
@@ -88,6 +146,7 @@ class WriteStream final : public TransferStream {
   }
 
   std::optional<size_t> decode_chunk(Reply& reply, size_t position, uint32_t size) override {
+    decode_prefix(reply);
     nfs::WriteResult result;
     if (!reply.take_result(result) || result.count == 0 || result.count > size) return std::nullopt;
     const auto attributes = attribute_ticket_ ? peek_attributes(reply) : std::nullopt;
@@ -102,6 +161,7 @@ class WriteStream final : public TransferStream {
     const auto store_write = [&] { file_.cache.store_write(io_, offset, data); };
     attribute_ticket_ ? attribute_ticket_->finish_attempt(core_, file_, attributes, store_write)
                       : store_write();
+    record_progress(result.count);
     return result.count;
   }
 
@@ -121,6 +181,8 @@ class WriteStream final : public TransferStream {
 
   std::shared_ptr<WriteCall> call_;
   PendingIo io_;
+  Prefix prefix_ = Prefix::kNone;  // The operation before the latest WRITE.
+  bool has_failed_size_check_ = false;
   std::optional<AttributeTicket> attribute_ticket_;  // Set if a GETATTR follows the WRITE.
   std::optional<Stability> attempt_;                 // Set while a WRITE is in flight.
   uint64_t earlier_serial_ = 0;  // Of the last write that was acknowledged before it was sent.
@@ -281,14 +343,12 @@ void start_write(CoreState& core, const MutationToken& token, const OpenReferenc
   if (stability == Stability::kUnstable) {
     record_unstable_write(core, *open->file, {offset, offset + data.size() - 1});
   }
-  start_transfer<WriteStream>(
-      core,
-      WriteCall{{.open = open, .offset = offset, .size = data.size(), .defers_short_chunk = true},
-                token,
-                data,
-                stability,
-                std::move(callback),
-                std::move(may_send)});
+  start_transfer<WriteStream>(core, WriteCall{{.open = open, .offset = offset, .size = data.size()},
+                                              token,
+                                              data,
+                                              stability,
+                                              std::move(callback),
+                                              std::move(may_send)});
 }
 
 void write_file(CoreState& core, const OpenReference& open, uint64_t offset,

@@ -71,6 +71,7 @@ class Session::Negotiation : public Request {
     return true;
   }
   void handle_reply(Reply& reply) override {
+    session_.features_ = 0;
     if (nfs::ExtensionsResult result; reply.take_result(result)) {
       if (!nfs::has_extensions(result.features)) {
         return session_.listener_.handle_fatal_error(make_errno_error(
@@ -101,7 +102,10 @@ class Session::Negotiation : public Request {
     session_.decode_call_queries(reply, query_count_);
     session_.start_recovery();
   }
-  void handle_failure(const Error& /*error*/) override { session_.start_recovery(); }
+  void handle_failure(const Error& /*error*/) override {
+    session_.features_ = 0;
+    session_.start_recovery();
+  }
 
  private:
   Session& session_;
@@ -312,7 +316,8 @@ bool Session::adopt_session(const nfs::CreateSessionResult& result) {
   ++epoch_;
   // A timer of the previous recovery may have queued a RECLAIM_COMPLETE since its session ended.
   queue_.erase_requests(Priority::kRecovery);
-  features_ = 0;
+  // Until the negotiation ends, new calls expect the features that the server had.
+  if (!is_server_rangefs_) features_ = 0;
   is_epoch_current_ = false;
   server_clock_ = {};
   listener_.erase_server_state();
