@@ -72,7 +72,7 @@ TEST_F(DeadClientTest, FenceRefusesRequestsAndKeepsTheState) {
   TestClient& successor = add_client("successor");
   const OpenFile delegated = successor.open_file("other ledger");
   EXPECT_EQ(add_client("other user", 2000).call_server(FenceDeadArgs{kToken, true}).status,
-            Status::kOk);
+            Status::kAccess);
   EXPECT_EQ(successor.call_server(FenceDeadArgs{"", true}).status, Status::kInval);
   EXPECT_EQ(holder_.call_server().status, Status::kOk);
 
@@ -85,6 +85,19 @@ TEST_F(DeadClientTest, FenceRefusesRequestsAndKeepsTheState) {
   EXPECT_EQ(server->get_statistics().revocations, 0);
   EXPECT_EQ(successor.call_server(FenceDeadArgs{kToken, true}).status, Status::kOk);
   EXPECT_EQ(server->get_statistics().revocations, 1);
+}
+
+TEST_F(DeadClientTest, ReleaseWaitsForTheRequestsOfEveryClientOfTheProcess) {
+  TestClient& successor = add_client("successor");
+  const OpenFile delegated = successor.open_file("other ledger");
+  TestClient& second = add_client("app " + std::string{kToken} + ".client2");
+  const uint32_t xid = second.send_request(PutRootFhArgs{}, RemoveArgs{"other ledger"});
+  EXPECT_EQ(successor.call_server(FenceDeadArgs{kToken, true}).status, Status::kDelay);
+  EXPECT_EQ(server->get_statistics().revocations, 0);
+  EXPECT_EQ(successor.return_delegation(delegated), Status::kOk);
+  EXPECT_TRUE(second.has_reply(xid));
+  EXPECT_EQ(successor.call_server(FenceDeadArgs{kToken, true}).status, Status::kOk);
+  EXPECT_TRUE(store->lookup_name(kRootFileId, "other ledger"));
 }
 
 TEST_F(DeadClientTest, ReleaseWithoutAFenceIsIgnoredInACluster) {

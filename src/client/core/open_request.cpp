@@ -595,7 +595,9 @@ class OpenRequest final : public Request {
       if (is_truncation && self->callback_) self->resume_call();
       self->finish_open();
     };
+    const bool was_blocked = std::exchange(core_.shared->is_caller_blocked, is_caller_blocked_);
     set_attributes(core_, open_, changes, std::move(on_changed), this);
+    core_.shared->is_caller_blocked = was_blocked;
   }
 
   CoreState& core_;
@@ -620,6 +622,7 @@ class OpenRequest final : public Request {
   std::optional<std::pair<Location, Creation>> named_open_;
   uint64_t read_offset_ = options_.first_lock.value_or(LockRequest{}).range.offset;
   std::optional<MutationToken> creation_token_;  // Set while an attempt may create the file.
+  bool is_caller_blocked_ = core_.shared->is_caller_blocked;  // Also during the later steps.
   bool is_creation_fenced_ = false;
   bool is_nonblocking_ = false;
   bool needs_time_reset_ = false;

@@ -42,10 +42,15 @@ class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
     location_ = parameters_.location;
     driver_.referrals.apply_known_referrals(location_);
     driver_.get_core(location_.base.group_index).execute(now, [&](CoreState& core) {
+      const bool was_blocked =
+          std::exchange(core.shared->is_caller_blocked,
+                        is_caller_blocked_.value_or(core.shared->is_caller_blocked));
+      is_caller_blocked_ = core.shared->is_caller_blocked;
       parameters_.attempt(core, location_, get_remaining_timeout(now),
                           [self = this->shared_from_this(), &core](Result<T> result) {
                             self->handle_result(core, std::move(result));
                           });
+      core.shared->is_caller_blocked = was_blocked;
     });
   }
 
@@ -76,7 +81,8 @@ class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
   Driver& driver_;
   TimePoint start_time_;
   Parameters parameters_;
-  Location location_;  // Of the latest attempt.
+  Location location_;                      // Of the latest attempt.
+  std::optional<bool> is_caller_blocked_;  // At the first attempt.
   int referral_count_ = 0;
 };
 

@@ -124,7 +124,15 @@ Status dispatch_operation(Compound& compound, Op op, XdrReader& reader) {
   }
 }
 
-Status check_reply_size(const Compound& compound) {
+/// File data can fill only half of a host's reply caches. A client reads it again without the
+/// cache, whereas a refused transfer, reclaim or new slot could cost it its locks.
+bool has_reply_cache_space(const HostUsage& host, Op op) {
+  const bool has_file_data = op == Op::kRead || op == Op::kRangeRead || op == Op::kLeaseRecord;
+  return has_file_data ? host.reply_cache_bytes < HostUsage::kMaxReplyCacheBytes / 2
+                       : !host.is_reply_cache_full();
+}
+
+Status check_reply_size(const Compound& compound, Op op) {
   if (!compound.session) return Status::kOk;
   const nfs::ChannelAttributes& channel = compound.session->fore_channel;
   const size_t size = compound.reply.get_size() - kRecordMarkerSize;
@@ -133,7 +141,7 @@ Status check_reply_size(const Compound& compound) {
       compound.reply.get_size() - compound.results_offset > Slot::kAlwaysCachedSize;
   if (compound.cache_this &&
       (size > channel.max_cached_response_size ||
-       (needs_cache_space && compound.get_client().host_usage->is_reply_cache_full()))) {
+       (needs_cache_space && !has_reply_cache_space(*compound.get_client().host_usage, op)))) {
     return Status::kRepTooBigToCache;
   }
   return Status::kOk;
@@ -158,7 +166,7 @@ Status execute_next_operation(Compound& compound) {
   }
   if (status == Status::kDQuot && revoke_orphan_holders(*compound.context)) status = Status::kDelay;
   status = KernelClientGuard{compound}.finish_operation(status);
-  if (status == Status::kOk) status = check_reply_size(compound);
+  if (status == Status::kOk) status = check_reply_size(compound, op);
   if (status != Status::kOk) {
     if (compound.session) status = restrict_lock_status(compound.get_client(), op, status);
     if (status != Status::kDenied) reply.truncate(result_offset + 8);
