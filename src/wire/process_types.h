@@ -52,7 +52,8 @@ struct ReleaseDeadArgs {
 };
 
 /// Refuses all further requests of the clients with the caller's host name and principal and this
-/// instance token, connected or not. Fails with NFS4ERR_DELAY while one of their requests executes.
+/// instance token, connected or not. Fails with NFS4ERR_DELAY while one of their requests executes,
+/// and with NFS4ERR_ACCESS if a client with the token has another host name or principal.
 struct FenceDeadArgs {
   static constexpr Op kOp = Op::kFenceDead;
 
@@ -62,6 +63,8 @@ struct FenceDeadArgs {
 
 /// An instance token is a public name followed by a secret of the same size, in hexadecimal.
 inline constexpr size_t kInstanceNameSize = 16;
+/// As the name in the token of FENCE_DEAD: all clients with that secret, which are of one process.
+inline constexpr std::string_view kAnyInstanceName = "****************";
 
 /// The token that begins the last word of a client owner, or nothing if the client has none.
 inline std::string_view find_instance_token(std::string_view client_owner) {

@@ -90,13 +90,15 @@ TEST_F(DeadClientTest, FenceRefusesRequestsAndKeepsTheState) {
 TEST_F(DeadClientTest, ReleaseWaitsForTheRequestsOfEveryClientOfTheProcess) {
   TestClient& successor = add_client("successor");
   const OpenFile delegated = successor.open_file("other ledger");
-  TestClient& second = add_client("app " + std::string{kToken} + ".client2");
+  const std::string secret{kToken.substr(kInstanceNameSize)};
+  const std::string pattern = std::string{kAnyInstanceName} + secret;
+  TestClient& second = add_client("app 2222222222222222" + secret);
   const uint32_t xid = second.send_request(PutRootFhArgs{}, RemoveArgs{"other ledger"});
-  EXPECT_EQ(successor.call_server(FenceDeadArgs{kToken, true}).status, Status::kDelay);
+  EXPECT_EQ(successor.call_server(FenceDeadArgs{pattern, true}).status, Status::kDelay);
   EXPECT_EQ(server->get_statistics().revocations, 0);
   EXPECT_EQ(successor.return_delegation(delegated), Status::kOk);
   EXPECT_TRUE(second.has_reply(xid));
-  EXPECT_EQ(successor.call_server(FenceDeadArgs{kToken, true}).status, Status::kOk);
+  EXPECT_EQ(successor.call_server(FenceDeadArgs{pattern, true}).status, Status::kOk);
   EXPECT_TRUE(store->lookup_name(kRootFileId, "other ledger"));
 }
 

@@ -1,4 +1,5 @@
 #include "state/protocol_fixture.h"
+#include "wire/extensions.h"
 #include "wire/range_types.h"
 
 namespace rangefs::nfs {

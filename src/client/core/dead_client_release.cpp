@@ -33,13 +33,20 @@ class ReleaseRequest final : public Request {
   }
 
   bool encode(CallBuilder& builder) override {
-    builder.add_operations(
-        nfs::FenceDeadArgs{release_->proof.token, release_->unfenced_count == 0});
+    const std::string& token = release_->proof.token;
+    const bool releases_state = release_->unfenced_count == 0;
+    // The first matches no client on a server of release 0.5.0.
+    if (release_->proof.has_siblings) {
+      const std::string pattern =
+          std::string{nfs::kAnyInstanceName} + token.substr(nfs::kInstanceNameSize);
+      builder.add_operations(nfs::FenceDeadArgs{pattern, releases_state});
+    }
+    builder.add_operations(nfs::FenceDeadArgs{token, releases_state});
     return true;
   }
 
   void handle_reply(Reply& reply) override {
-    const bool is_done = reply.take_result();
+    const bool is_done = reply.skip_results(release_->proof.has_siblings ? 2 : 1);
     if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
     finish();
     if (is_done && release_->unfenced_count > 0 && --release_->unfenced_count == 0) {

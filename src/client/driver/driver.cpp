@@ -93,7 +93,7 @@ bool has_enough_memory(absl::FunctionRef<void()> action) {
   }
 }
 
-CoreOptions make_core_options(const ClientOptions& options, InstanceFile* instance_file,
+CoreOptions make_core_options(const ClientOptions& options, const InstanceFile* instance_file,
                               uint64_t process_secret) {
   std::array<char, HOST_NAME_MAX + 1> host_name{};
   gethostname(host_name.data(), host_name.size() - 1);
@@ -104,7 +104,7 @@ CoreOptions make_core_options(const ClientOptions& options, InstanceFile* instan
   const std::string_view name =
       options.name.empty() ? program_invocation_short_name : options.name.c_str();
   const std::string token =
-      instance_file != nullptr ? instance_file->add_client() : fmt::format("{:016x}", instance_id);
+      instance_file != nullptr ? instance_file->get_token() : fmt::format("{:016x}", instance_id);
   return {.client_owner = fmt::format("{} on {} pid {} {}", name.substr(0, kMaxNameSize),
                                       host_name.data(), getpid(), token),
           .verifier = instance_id,
@@ -221,7 +221,7 @@ struct Driver::Channel final : CoreEffects {
     for (const Endpoint& endpoint : connector.get_endpoints()) {
       group.addresses.push_back(format_endpoint(endpoint));
     }
-    if (driver.instance_file_) driver.instance_file_->add_group(group);
+    if (driver.instance_file_) InstanceFile::add_group(group);
   }
   void record_unbounded_changes() override {
     if (driver.instance_file_) driver.instance_file_->record_unbounded_changes();
@@ -267,7 +267,7 @@ struct Driver::Channel final : CoreEffects {
 Driver::Driver(ClientOptions options, DetectionLink detection)
     : options_(std::move(options)),
       detection_(detection),
-      instance_file_(options_.serves_other_processes ? nullptr : InstanceFile::get_or_create()),
+      instance_file_(options_.serves_other_processes ? nullptr : InstanceFile::create()),
       core_options_(make_core_options(options_, instance_file_.get(), detection.process_secret)) {
   static std::once_flag registration_flag;
   std::call_once(registration_flag,
@@ -281,6 +281,12 @@ tl::unexpected<Error> Driver::make_inherited_error() {
 
 Driver::~Driver() {
   async_calls_.clear_and_dispose([](PendingCall* call) { call->discard_call(); });
+  if (!is_halted()) return;
+  // Abseil's containers cannot be destroyed after a failed allocation, so the cores are leaked.
+  for (auto& channel : channels_) {
+    channel->input_buffer.reset();
+    std::ignore = channel.release();
+  }
 }
 
 void Driver::run_or_halt(Lock& lock, absl::FunctionRef<void()> action) {
@@ -426,7 +432,7 @@ void Driver::shut_down() {
     });
     // Otherwise the file stays, so that a successor can release what is left at a server.
     if (instance_file_ && (pending_count == 0 || !background_thread_.joinable())) {
-      instance_file_->record_clean_exit();
+      instance_file_->remove_file();
     }
     is_stopping_ = true;
     run_or_halt(lock, [&] {
@@ -500,7 +506,8 @@ std::optional<ProcessExitProof> Driver::verify_process_exit(std::string_view nam
   auto contents = InstanceFile::verify_process_exit(name);
   if (!contents) return std::nullopt;
   ProcessExitProof proof{.token = std::move(contents->token),
-                         .has_bounded_changes = contents->has_bounded_changes};
+                         .has_bounded_changes = contents->has_bounded_changes,
+                         .has_siblings = contents->has_siblings};
   if (contents->groups.size() <= 1) return proof;
   for (const InstanceFile::Group& group : contents->groups) {
     // The group may have moved since, and another one may have its addresses.

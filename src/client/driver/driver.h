@@ -291,7 +291,7 @@ class Driver final : private GroupSet {
   const uid_t initial_user_id_ = geteuid();
   ClientOptions options_;
   DetectionLink detection_;
-  std::shared_ptr<InstanceFile> instance_file_;  // May be null.
+  std::unique_ptr<InstanceFile> instance_file_;  // May be null.
   CoreOptions core_options_;
   std::optional<TlsSettings> tls_;
   std::atomic<uint64_t> request_serial_{0};

@@ -11,7 +11,10 @@
 #include <sys/vfs.h>
 
 #include <filesystem>
+#include <map>
+#include <mutex>
 #include <random>
+#include <set>
 
 #include "base/process_status.h"
 #include "base/unique_fd.h"
@@ -26,10 +29,12 @@ constexpr time_t kSweepIntervalSeconds = 600;
 constexpr time_t kRetentionSeconds = 3600;
 constexpr mode_t kLiveMode = 0600;
 constexpr mode_t kEndedMode = 0400;
-/// Follows the first line, and precedes the groups in XDR. The two formats differ only in what they
-/// promise: see `Contents::has_bounded_changes`.
+/// Follows the first line, and precedes the groups in XDR. The formats differ only in what they
+/// promise: see the flags of `Contents`.
 constexpr uint32_t kUnboundedFormatVersion = 2;
 constexpr uint32_t kBoundedFormatVersion = 3;
+/// A client gives its changes a deadline only for the sake of its own locks, so this is unbounded.
+constexpr uint32_t kSiblingFormatVersion = 4;
 constexpr size_t kMaxFirstLineSize = 256;
 constexpr off_t kMaxFileSize = 1 << 20;
 /// logind's RemoveIPC exempts the users up to this one.
@@ -145,75 +150,97 @@ std::optional<InstanceFile::Contents> read_ended_file(const std::string& directo
   XdrReader reader{std::string_view{bytes}.substr(first_line.size())};
   const auto version = reader.read_value<uint32_t>();
   contents.has_bounded_changes = version == kBoundedFormatVersion;
-  if (!contents.has_bounded_changes && version != kUnboundedFormatVersion) return std::nullopt;
+  contents.has_siblings = version == kSiblingFormatVersion;
+  if (version < kUnboundedFormatVersion || version > kSiblingFormatVersion) return std::nullopt;
   while (!reader.get_remaining().empty()) {
     if (!reader(contents.groups.emplace_back())) return std::nullopt;
   }
   return contents;
 }
 
-/// Never destroyed, because a client may connect in an exit handler.
-struct ProcessFile {
-  static ProcessFile& get_instance() {
-    static ProcessFile* instance = [] {
+std::string draw_token_half() {
+  std::random_device device;
+  return fmt::format("{:016x}", std::uniform_int_distribution<uint64_t>{}(device));
+}
+
+/// What the clients of this process share. Never destroyed, because of exit handlers.
+struct ProcessFiles {
+  static ProcessFiles& get_instance() {
+    static ProcessFiles* instance = [] {
       // A child is another process, and the mutex may be locked.
-      pthread_atfork(nullptr, nullptr, [] { new (&get_instance()) ProcessFile; });
-      return new ProcessFile;
+      pthread_atfork(nullptr, nullptr, [] { new (&get_instance()) ProcessFiles; });
+      return new ProcessFiles;
     }();
     return *instance;
   }
 
   std::mutex mutex;
-  std::weak_ptr<InstanceFile> file;
+  std::set<InstanceFile*> files;
+  // These two start over when `files` is empty.
+  std::string secret;
+  std::map<std::string, InstanceFile::Group> groups;  ///< By server scope.
 };
 
 }  // namespace
 
-std::shared_ptr<InstanceFile> InstanceFile::get_or_create() {
-  ProcessFile& process = ProcessFile::get_instance();
-  const std::scoped_lock lock{process.mutex};
-  std::shared_ptr<InstanceFile> file = process.file.lock();
-  if (!file) process.file = file = create();
-  return file;
-}
-
 std::unique_ptr<InstanceFile> InstanceFile::create() {
-  std::random_device device;
-  std::uniform_int_distribution<uint64_t> distribution;
-  std::string token = fmt::format("{:016x}{:016x}", distribution(device), distribution(device));
+  ProcessFiles& process = ProcessFiles::get_instance();
+  std::unique_ptr<InstanceFile> instance;  // Its destructor takes the mutex.
+  const std::scoped_lock lock{process.mutex};
+  if (process.files.empty()) {
+    process.secret = draw_token_half();
+    process.groups.clear();
+  }
+  std::string token = draw_token_half() + process.secret;
   std::vector<LockedFile> files;
   for (const std::string& path : list_directory_paths()) {
     if (void* mapping = create_locked_file(path, token)) files.push_back({path, mapping});
   }
-  if (files.empty()) return nullptr;
-  return std::unique_ptr<InstanceFile>{new InstanceFile{std::move(token), std::move(files)}};
+  if (files.empty()) {
+    // Nothing could fence this client, so the others must not be released early either.
+    for (const InstanceFile* sibling : process.files) sibling->invalidate_files();
+    return nullptr;
+  }
+  instance.reset(new InstanceFile{std::move(token), std::move(files)});
+  for (const auto& [scope, group] : process.groups) instance->append_group(group);
+  if (!process.files.empty()) {
+    // With two or more, all have the flag already.
+    for (InstanceFile* file : {instance.get(), *process.files.begin()}) {
+      file->has_siblings_ = true;
+      file->store_format_version();
+    }
+  }
+  process.files.insert(instance.get());
+  return instance;
 }
 
 InstanceFile::~InstanceFile() {
+  ProcessFiles& process = ProcessFiles::get_instance();
+  const std::scoped_lock lock{process.mutex};
+  process.files.erase(this);
+  has_siblings_ = false;
+  store_format_version();
+  for (const LockedFile& file : files_) munmap(file.mapping, 1);
+}
+
+void InstanceFile::remove_file() const {
   for (const LockedFile& file : files_) {
-    if (clean_exit_count_ == client_count_) {
-      unlinkat(open_directory(file.directory_path).get(), get_file_name(token_).c_str(), 0);
-    }
-    munmap(file.mapping, 1);
+    unlinkat(open_directory(file.directory_path).get(), get_file_name(token_).c_str(), 0);
   }
 }
 
-std::string InstanceFile::add_client() {
-  const std::scoped_lock lock{mutex_};
-  if (++client_count_ == 1) return token_;
-  // A client gives its changes a deadline only for the sake of its own locks.
-  record_unbounded_changes();
-  return fmt::format("{}.client{}", token_, client_count_);
-}
-
-void InstanceFile::record_clean_exit() {
-  const std::scoped_lock lock{mutex_};
-  ++clean_exit_count_;
-}
-
 void InstanceFile::add_group(const Group& group) {
-  const std::scoped_lock lock{mutex_};
-  if (!server_scopes_.insert(group.server_scope).second) return;
+  ProcessFiles& process = ProcessFiles::get_instance();
+  const std::scoped_lock lock{process.mutex};
+  if (!process.groups.emplace(group.server_scope, group).second) return;
+  for (const InstanceFile* file : process.files) file->append_group(group);
+}
+
+void InstanceFile::invalidate_files() const {
+  for (const LockedFile& file : files_) *static_cast<volatile char*>(file.mapping) = 0;
+}
+
+void InstanceFile::append_group(const Group& group) const {
   const std::string entry = encode_xdr(group);
   for (const auto& [directory_path, mapping] : files_) {
     const UniqueFd file{openat(open_directory(directory_path).get(), get_file_name(token_).c_str(),
@@ -224,11 +251,20 @@ void InstanceFile::add_group(const Group& group) {
   }
 }
 
-void InstanceFile::record_unbounded_changes() const {
+void InstanceFile::record_unbounded_changes() {
+  const std::scoped_lock lock{ProcessFiles::get_instance().mutex};
+  has_bounded_changes_ = false;
+  store_format_version();
+}
+
+void InstanceFile::store_format_version() const {
+  const uint32_t own_version =
+      has_bounded_changes_ ? kBoundedFormatVersion : kUnboundedFormatVersion;
+  const auto version = static_cast<char>(has_siblings_ ? kSiblingFormatVersion : own_version);
   for (const LockedFile& file : files_) {
     char* const bytes = static_cast<char*>(file.mapping);
     const size_t line_size = std::string_view{bytes, kMaxFirstLineSize}.find('\n') + 1;
-    static_cast<volatile char*>(bytes)[line_size + sizeof(uint32_t) - 1] = kUnboundedFormatVersion;
+    static_cast<volatile char*>(bytes)[line_size + sizeof(uint32_t) - 1] = version;
   }
 }
 

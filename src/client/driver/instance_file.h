@@ -1,9 +1,7 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <optional>
-#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,8 +16,8 @@ namespace rangefs::client {
 /// nothing. At an ordinary user's last logout, logind empties /dev/shm, so such a user has a second
 /// file in /var/tmp. Either is a proof.
 ///
-/// All clients of a process share one, because a lock of one may guard the writes of another.
-/// Thread-safe.
+/// A lock of one client may guard the writes of another client of the process. So their tokens have
+/// the same secret, and the file of each lists the groups of all. Thread-safe.
 class InstanceFile {
  public:
   struct Group {
@@ -30,23 +28,23 @@ class InstanceFile {
     std::string token;
     std::vector<Group> groups;         ///< Those in which the process has opened or changed files.
     bool has_bounded_changes = false;  ///< See kChangeWindow.
+    bool has_siblings = false;         ///< The process has ended, and had other clients too.
   };
 
-  /// Returns the file of this process's other clients, or else a new one. Null if the host has no
-  /// usable directory. The client then keeps its locks for a lease.
-  [[nodiscard]] static std::shared_ptr<InstanceFile> get_or_create();
-  /// Unlocks the files, and removes them if every client has called `record_clean_exit`.
+  /// Returns null if the host has no usable directory. The client then keeps its locks for a lease.
+  [[nodiscard]] static std::unique_ptr<InstanceFile> create();
+  /// Unlocks the files, which then prove the end of only this client.
   ~InstanceFile();
   InstanceFile(const InstanceFile&) = delete;
   InstanceFile& operator=(const InstanceFile&) = delete;
 
-  /// Returns the instance token of wire/process_types.h, with a suffix from the second client on.
-  [[nodiscard]] std::string add_client();
+  /// The instance token of wire/process_types.h.
+  [[nodiscard]] const std::string& get_token() const { return token_; }
   /// Invalidates the file if it cannot be extended, because its list would be incomplete.
-  void add_group(const Group& group);
-  void record_unbounded_changes() const;
+  static void add_group(const Group& group);
+  void record_unbounded_changes();
   /// For a client that has left no state at any server.
-  void record_clean_exit();
+  void remove_file() const;
 
   /// Returns the file of the instance with the public `name`, if it ran here and has ended.
   /// `name` comes from the server, and may be any bytes.
@@ -61,14 +59,15 @@ class InstanceFile {
   InstanceFile(std::string token, std::vector<LockedFile> files)
       : token_(std::move(token)), files_(std::move(files)) {}
 
-  static std::unique_ptr<InstanceFile> create();
+  /// These require the mutex of the process.
+  void invalidate_files() const;
+  void append_group(const Group& group) const;
+  void store_format_version() const;
 
   std::string token_;
   std::vector<LockedFile> files_;
-  std::mutex mutex_;  // Guards the rest.
-  std::set<std::string> server_scopes_;
-  uint64_t client_count_ = 0;
-  uint64_t clean_exit_count_ = 0;
+  bool has_bounded_changes_ = true;
+  bool has_siblings_ = false;
 };
 
 }  // namespace rangefs::client

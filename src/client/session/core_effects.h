@@ -59,6 +59,7 @@ struct ProcessExitProof {
   /// if there was only one.
   std::vector<uint32_t> group_indexes;
   bool has_bounded_changes = false;  ///< See kChangeWindow.
+  bool has_siblings = false;         ///< Other clients have the same secret in their tokens.
 };
 
 struct CoreOptions {

@@ -124,16 +124,20 @@ Status execute_operation(Compound& compound, const nfs::FenceDeadArgs& args) {
   if (args.token.size() != 2 * nfs::kInstanceNameSize) return Status::kInval;
   ServerState& server = compound.get_server();
   const Client& caller = compound.get_client();
+  const std::string_view suffix =
+      args.token.substr(args.token.starts_with(nfs::kAnyInstanceName) ? nfs::kInstanceNameSize : 0);
+  const auto has_token = [&](const ClientName& name) {
+    return nfs::find_instance_token(name.owner).ends_with(suffix);
+  };
   const auto is_proven_dead = [&](const ClientName& name, const Principal& principal) {
-    return is_same_host_and_principal(caller, name, principal) &&
-           nfs::find_instance_token(name.owner) == args.token;
+    return is_same_host_and_principal(caller, name, principal) && has_token(name);
   };
   if (is_proven_dead(caller.name, caller.principal)) return Status::kInval;
   {
     const std::scoped_lock registry_lock{server.registry_mutex};
     std::vector<std::shared_ptr<Client>> clients;
     for (const auto& [client_id, client] : server.clients) {
-      if (nfs::find_instance_token(client->name.owner) != args.token) continue;
+      if (!has_token(client->name)) continue;
       // Success would tell the caller that this client of the process can change nothing.
       if (!is_proven_dead(client->name, client->principal)) return Status::kAccess;
       clients.push_back(client);
