@@ -27,7 +27,8 @@ class File {
 
   /// Acquires a byte-range lock. Under a delegation this makes no system call. Waiters are served
   /// in arrival order, but a request for free bytes can pass a blocked one. A failure changes no
-  /// lock. An exclusive lock needs write access, and a shared lock read access.
+  /// lock, unless it has `is_outcome_unknown`. An exclusive lock needs write access, and a shared
+  /// lock read access.
   [[nodiscard]] Result<Grantor> lock(const LockRequest& request) const;
   /// Releases whatever `owner` holds in `range`.
   Result<void> unlock(Range range, LockOwner owner = {}) const;
@@ -47,7 +48,7 @@ class File {
   [[nodiscard]] Result<uint64_t> append(std::span<const std::byte> data,
                                         Stability stability = Stability::kStable) const;
 
-  /// `lock`, then `read` at `request.range.offset`, in at most one round trip. A timeout or a
+  /// `lock`, then `read` at `request.range.offset`, up to 30 KiB in one round trip. A timeout or a
   /// cancellation ends either step and changes no lock; it is ignored after a downgrade. If the
   /// read fails, the owner holds nothing in the range afterwards.
   [[nodiscard]] Result<LockedRead> lock_and_read(const LockRequest& request,
@@ -152,8 +153,9 @@ class File {
   std::shared_ptr<OpenFile> open_file_;
 };
 
-/// One NFSv4.1 client, with one thread that renews the lease, serves recalls and reconnects.
-/// Thread-safe. In a forked child, calls fail with kShutDown and destruction does nothing.
+/// One NFSv4.1 client, with one permanent thread that renews the lease, serves recalls and
+/// reconnects. Thread-safe. In a forked child, calls fail with kShutDown and destruction does
+/// nothing.
 ///
 /// Paths are relative to the server's root, with or without a leading "/". They must not contain
 /// "..", and symbolic links in them are not followed. Referrals to other servers are followed.

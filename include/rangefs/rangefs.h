@@ -34,7 +34,7 @@ typedef enum rangefs_status {
   RANGEFS_CANCELLED = 4,         /* The request was cancelled. */
   RANGEFS_LOCK_LOST = 5,         /* The server revoked the file's locks. Close it and reopen it. */
   RANGEFS_BAD_FILE = 6,          /* The file is closed, or its open mode forbids the call. */
-  RANGEFS_SHUT_DOWN = 7,         /* The client was shut down. */
+  RANGEFS_SHUT_DOWN = 7,         /* The client was shut down, or ran out of memory. */
   RANGEFS_CONNECTION_FAILED = 8, /* rangefs_connect reached no server. */
   RANGEFS_SYSTEM_ERROR = 9,      /* See rangefs_get_errno: ENOENT, EACCES, EINVAL, ENOSPC, ... */
   RANGEFS_PENDING = 10,          /* Not a failure: the request has not completed. */
@@ -84,12 +84,12 @@ typedef struct rangefs_client_options {
   /* Runs on any thread. It must not block or call this library. */
   void (*on_event)(void* context, rangefs_event event);
   void* event_context;
-  /* The most file data to cache, in bytes. Default: 256 MiB. Below 4096, nothing is cached. */
+  /* The most file data to cache, in bytes. Default: 256 MiB. 1 to 4095 caches nothing. */
   uint64_t cache_size;
 } rangefs_client_options;
 
 /* `addresses` is a comma-separated list of the servers of one replica group: HOST, HOST:PORT,
- * [IPV6]:PORT or unix:PATH. `options` may be NULL. The client starts one thread. */
+ * [IPV6]:PORT or unix:PATH. `options` may be NULL. The client has one permanent thread. */
 rangefs_status rangefs_connect(const char* addresses, const rangefs_client_options* options,
                                rangefs_client** client);
 /* Fails pending calls, closes all files and releases their locks. Idempotent. */
@@ -242,19 +242,20 @@ typedef enum rangefs_lock_type { RANGEFS_SHARED = 1, RANGEFS_EXCLUSIVE = 2 } ran
 
 /* RANGEFS_NO_WAIT fails with RANGEFS_WOULD_BLOCK on a conflict, but waits for a delegation recall,
  * so that the answer is exact. Waiters are served in arrival order, but a request for free bytes
- * can pass a blocked one. A failure changes no lock. */
+ * can pass a blocked one. A failure changes no lock, unless rangefs_is_outcome_unknown. */
 rangefs_status rangefs_lock(rangefs_file* file, uint64_t owner, uint64_t offset, uint64_t length,
                             rangefs_lock_type type, int64_t timeout_ns);
 rangefs_status rangefs_unlock(rangefs_file* file, uint64_t owner, uint64_t offset, uint64_t length);
 /* Releases all locks of `owner` on this file, and its state at the server. */
 rangefs_status rangefs_unlock_all(rangefs_file* file, uint64_t owner);
 
-/* rangefs_lock, then rangefs_read at `offset`, in one round trip. If the read fails, `owner` holds
- * nothing in the range afterwards. */
+/* rangefs_lock, then rangefs_read at `offset`; up to 30 KiB in one round trip. If the read fails,
+ * `owner` holds nothing in the range afterwards. */
 rangefs_status rangefs_lock_and_read(rangefs_file* file, uint64_t owner, uint64_t offset,
                                      uint64_t length, rangefs_lock_type type, int64_t timeout_ns,
                                      void* buffer, size_t size, size_t* read_size);
-/* rangefs_open, then rangefs_lock_and_read, in one round trip. If a step fails, `*file` is NULL. */
+/* rangefs_open, then rangefs_lock_and_read, usually in one round trip (docs/client-api.md has the
+ * exceptions). If a step fails, `*file` is NULL. */
 rangefs_status rangefs_open_and_lock(rangefs_client* client, const char* path, uint32_t flags,
                                      uint32_t mode, uint64_t owner, uint64_t offset,
                                      uint64_t length, rangefs_lock_type type, int64_t timeout_ns,
@@ -308,7 +309,8 @@ rangefs_status rangefs_wait_for_request(rangefs_request* request, int64_t timeou
 /* The same, for a thread that will repeat the call until the request completes, and returns every
  * `interval_ns` only to handle signals. Deadlock detection counts such a thread as waiting. */
 rangefs_status rangefs_await_request(rangefs_request* request, int64_t interval_ns);
-/* Completes the request with RANGEFS_CANCELLED, unless it has completed already. */
+/* Completes the request with RANGEFS_CANCELLED. One that has completed, or cannot be undone,
+ * keeps its real result. */
 void rangefs_cancel_request(rangefs_request* request);
 /* Waits for the request, frees it and returns its result. A successful open sets the `*file` that
  * was passed to rangefs_begin_open. */

@@ -275,7 +275,8 @@ struct OpenOptions {
   std::optional<uint32_t> mode;
   /// False does not ask for a delegation, for a file that is known to be shared.
   bool want_delegation = true;
-  /// Taken in the same round trip as the open. If it fails, the open fails with its error.
+  /// Usually taken in the same round trip as the open; docs/client-api.md has the exceptions. If it
+  /// fails, the open fails with its error.
   std::optional<LockRequest> first_lock;
   /// A read at the start of `first_lock`, in that round trip too. If it fails, the open fails.
   std::optional<FirstRead> first_read;

@@ -157,7 +157,7 @@ class Client:
         delegation: bool = True,
         timeout: float | None = None,
     ) -> tuple[File, Lock, bytes]:
-        """`open` and then `File.lock_and_read`, in one round trip. `mode` cannot be "w+"."""
+        """`open` and `File.lock_and_read`, usually in one round trip. `mode` cannot be "w+"."""
         byte_range = convert_range(offset, length)
         buffer = ctypes.create_string_buffer(length)
         read_size = ctypes.c_size_t()

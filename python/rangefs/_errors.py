@@ -14,7 +14,7 @@ class GracePeriodError(Error, BlockingIOError):
 
 
 class WaitTimeoutError(Error, TimeoutError):
-    """The timeout elapsed. No lock was acquired."""
+    """The timeout elapsed. Unless this is an UnknownOutcomeError, the call had no effect."""
 
 
 class UnknownOutcomeError(WaitTimeoutError):
@@ -37,7 +37,7 @@ class BadFileError(Error):
 
 
 class ClientClosedError(Error):
-    """The client is closed, or was inherited through fork."""
+    """The client is closed, has run out of memory, or was inherited through fork."""
 
 
 class ConnectionFailedError(Error, ConnectionError):

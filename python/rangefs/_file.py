@@ -166,7 +166,7 @@ class File:
     def lock_and_read(
         self, offset: int, length: int, *, shared: bool = False, timeout: float | None = None
     ) -> tuple[Lock, bytes]:
-        """`lock` and then `read` of the same bytes, in one round trip."""
+        """`lock` and then `read` of the same bytes; up to 30 KiB in one round trip."""
         byte_range = convert_range(offset, length)
         buffer = ctypes.create_string_buffer(length)
         read_size = ctypes.c_size_t()
