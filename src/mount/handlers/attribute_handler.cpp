@@ -110,7 +110,11 @@ void AttributeHandler::get_attributes(fuse_req_t request, fuse_ino_t node_id,
   }
   if (inode->open_count == 0) {
     const auto leased = services_.listed_entries.find_attributes(inode->handle);
-    if (leased) return reply_attributes(request, *inode, *leased);
+    if (leased) {
+      return reply_file_attributes(
+          interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill), thread, inode,
+          *leased);
+    }
   }
   const client::Caller caller = credentials_.get_credentials(request);
   const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
@@ -132,9 +136,11 @@ void AttributeHandler::reply_file_attributes(InterruptMonitor::Ticket ticket, Th
     if (!interrupts_.finish_request(ticket)) return;
     if (!is_refreshed) return reply_attributes(ticket.request, *inode, attributes);
     inode->acls.record_report(attributes, BootClock::get_recent_time());
-    struct stat status = convert_attributes(*inode, attributes);
-    hide_link_count(ticket.request, *inode, attributes, status);
-    fuse_reply_attr(ticket.request, &status, 0);  // The refresh has overtaken it.
+    const struct stat status = convert_attributes(*inode, attributes);
+    // The kernel's copy is no older. Unless a refresh has overtaken this reply, it would take it.
+    if (services_.link_removals.must_hide_link_count(*inode, attributes, thread.thread_id))
+      KernelChannel::invalidate_attributes(inode->node_id);
+    fuse_reply_attr(ticket.request, &status, 0);
   };
   const auto is_current = [=] {
     return inode->kernel_size.is_exactly(attributes.size) &&
@@ -147,21 +153,33 @@ void AttributeHandler::reply_file_attributes(InterruptMonitor::Ticket ticket, Th
   if ((inode->open_count == 0 && !needs_permissions) || is_current() ||
       thread.process_id == getpid())
     return reply(false);
-  client_.call_after(kRefreshTimeout, [reply] { reply(false); });
+  start_refresh_timer(inode, [reply] { reply(false); });
   // A link checks its source's permissions under a directory's lock, and uses no size.
   scheduler_.submit_task(
       get_process_queue_id(thread.process_id), [=] { return is_linking(thread.thread_id); },
       [reply](bool is_link) {
         if (is_link) reply(false);
       });
+  // During a truncation, Linux 7.3 gives the program its own copy of the size.
+  const auto refreshed =
+      std::make_shared<CompletionGroup>([reply](int error_number) { reply(error_number == 0); });
   scheduler_.submit_task(
       inode->node_id,
       [=, this, refresh_count = inode->kernel_size.get_refresh_count()] {
         return inode->kernel_size.has_refreshed_after(refresh_count) || is_current() ||
-               coherence_.refresh_file(*inode) ||
+               coherence_.refresh_file(*inode, nullptr, refreshed) ||
                (needs_permissions && kernel_cache_.refresh_size(*inode, thread.thread_id, nullptr));
       },
-      reply);
+      [refreshed](bool is_refreshed) { refreshed->record_error(is_refreshed ? 0 : EIO); });
+}
+
+void AttributeHandler::start_refresh_timer(const std::shared_ptr<Inode>& inode,
+                                           const std::function<void()>& on_timeout) {
+  client_.call_after(kRefreshTimeout, [=, this] {
+    fence_.has_pending_change(inode->node_id) && inode->kernel_size.is_resizing()
+        ? start_refresh_timer(inode, on_timeout)
+        : on_timeout();
+  });
 }
 
 void AttributeHandler::check_search(const std::shared_ptr<Inode>& directory,
@@ -195,19 +213,17 @@ void AttributeHandler::get_directory_attributes(fuse_req_t request,
   const Thread thread = credentials_.get_thread(request);
   const auto check = [=, this](const CachedAttributes& cached) {
     const uint64_t change = cached.attributes.change;
-    const FileSecurity permissions = get_security(cached.attributes);
-    if (is_searchable_by_all(permissions)) {
+    if (is_searchable_by_all(get_security(cached.attributes))) {
       inode->search_checks.record_searchable_reply(thread.thread_id, change);
       return reply(cached);
     }
-    inode->search_checks.record_private_reply(thread.thread_id, change, permissions,
-                                              services_.processes);
-    if (!may_be_squashed(caller) || thread.process_id == getpid()) return reply(cached);
+    inode->search_checks.record_private_reply(thread.thread_id, change, services_.processes);
+    if (thread.process_id == getpid()) return reply(cached);
     if (directory_cache_.has_search_permission(*inode, caller)) {
       inode->search_checks.confirm_check(thread.thread_id);
       return reply(cached);
     }
-    if (!is_checking_search(thread.thread_id)) return reply(cached);
+    if (!inode->has_reported_entry || !is_checking_search(thread.thread_id)) return reply(cached);
     check_search(inode, caller, [=](const client::Result<void>& access) {
       reply(access.map([&] { return cached; }));
     });
@@ -256,6 +272,7 @@ void AttributeHandler::set_attributes(fuse_req_t request, fuse_ino_t node_id, st
   inode.kernel_size.record_absence_of_writes();
   coherence_.record_locked_request(inode, inode.writable_files.get_any_file(),
                                    changes.size.value_or(0));
+  inode.resize_start_time = BootClock::now();
   inode.kernel_size.set_resizing(changes.size.has_value());
   const auto callback = [=, this, &inode](client::Result<client::Attributes> result) {
     inode.kernel_size.set_resizing(false);

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "mount/handlers/mount_services.h"
+#include "mount/names/last_lookup_table.h"
 #include "mount/process/thread_status.h"
 
 namespace rangefs::mount {
@@ -23,7 +24,8 @@ class LookupHandler {
   /// concurrent `umount` fail with EBUSY.
   void restore_private_directory();
 
-  /// Whether the kernel's check of the search permission has the same result as the server's.
+  /// Whether the server is known to allow `caller` the search. The kernel's check does not show
+  /// that: it knows no client rule, and can use permissions from an overtaken reply.
   bool is_search_checked(const Inode& directory, const client::Credentials& caller);
 
   struct Lookup {
@@ -47,20 +49,24 @@ class LookupHandler {
   /// Falls back to `send_lookup`.
   void send_lookup_as_open(const std::shared_ptr<Lookup>& lookup, client::Access access);
   void send_lookup(const std::shared_ptr<Lookup>& lookup);
-  /// Whether the server would have allowed the search that the kernel checked before this LOOKUP.
+  /// Whether the server allowed the search at some time during the system call of `lookup`.
   bool has_passed_search_check(const Lookup& lookup);
   /// For a LOOKUP that the server has denied after its search check passed. It succeeds if the name
-  /// leads to a file that the kernel knows, as the cache or the directory's owner sees it.
+  /// still leads to a file for which the kernel has used it.
   void confirm_known_entry(const std::shared_ptr<Lookup>& lookup, const client::Error& denial);
-  /// For a name that the owner may not look up either. It succeeds if the name still leads to a
-  /// file for which the kernel has used it. `permissions` are the directory's current ones.
-  void confirm_used_name(const std::shared_ptr<Lookup>& lookup, const client::Error& denial,
-                         const FileSecurity& permissions);
   void confirm_any_file(const std::shared_ptr<Lookup>& lookup, const client::Error& denial,
                         std::vector<client::Handle> files);
   /// `link_target` is empty unless `found` is a symbolic link whose target has just been read.
   void finish_lookup(const Lookup& lookup, const client::Result<DirectoryCache::Entry>& found,
                      std::string link_target = {});
+  void reply_lookup(const Lookup& lookup, const client::Result<DirectoryCache::Entry>& found,
+                    std::string link_target);
+  /// Replies with `found`, unless it is the source of the caller's rename, which has just moved.
+  void reply_found_entry(fuse_req_t request, Inode& directory, const std::string& name,
+                         const DirectoryCache::Entry& found, std::string link_target = {});
+  /// For a LOOKUP by a renaming thread that has found the same file as the previous one, `source`.
+  void reply_rename_entry(fuse_req_t request, Inode& directory, const std::string& name,
+                          const DirectoryCache::Entry& found, const LastLookupTable::Entry& source);
   /// `may_restart` is false if ESTALE would reach the program.
   void reply_entry(fuse_req_t request, fuse_ino_t parent, std::string_view name,
                    const DirectoryCache::Entry& found, std::string link_target = {},
@@ -74,6 +80,12 @@ class LookupHandler {
   /// For a LOOKUP that has found `directory`. Returns whether it has replied.
   bool try_reply_disposable_target(fuse_req_t request, const RestartedCallTable::Call& call,
                                    const client::Node& directory);
+  void reply_disposable_entry(fuse_req_t request, const RestartedCallTable::Call& call,
+                              const client::Node& directory);
+  /// For a directory whose entry the kernel is unlikely to be able to move. A call that changes
+  /// this name would not be repeated after that, so it gets a disposable inode.
+  void reply_blocked_move(fuse_req_t request, const RestartedCallTable::Call& call,
+                          const DirectoryCache::Entry& found);
   /// For a LOOKUP that may have overtaken a FORGET. See `InodeTable::replace_directory`.
   void defer_entry(fuse_req_t request, fuse_ino_t parent, const std::string& name,
                    const DirectoryCache::Entry& found);
@@ -102,6 +114,7 @@ class LookupHandler {
   ProcessFence& fence_ = services_.fence;
   InterruptMonitor& interrupts_ = services_.interrupts;
 
+  LastLookupTable last_lookups_{services_.processes};
   /// In the order of their deadlines.
   std::deque<std::pair<TimePoint, std::weak_ptr<Lookup>>> watched_lookups_;
   bool is_lookup_timer_set_ = false;

@@ -41,6 +41,24 @@ class FuseKernelCache final : public KernelCache {
   /// Causes a REMOVEXATTR request, which the kernel sends under the inode's lock.
   bool wait_for_inode_lock(const Inode& inode, const LockedAction& locked_action) override;
 
+  /// The kernel's copy of the size of an open file. Waits neither for the server nor for a page. No
+  /// value if the mount has been detached. Must be a task in a queue from `get_size_queue_id`.
+  [[nodiscard]] std::optional<uint64_t> read_cached_size(const Inode& inode);
+  /// Gives the kernel the current size once, without waiting for a running refresh. The kernel
+  /// takes it before it waits for the file's locked pages. Must be a task in such a queue too.
+  bool report_size(const Inode& inode);
+
+  /// Gives the kernel the current mode and owner of a regular file. Must be a task in such a queue
+  /// too.
+  bool refresh_permissions(Inode& inode);
+
+  /// Submits `task` for a request whose caller can hold a kernel lock. After an eviction, a task of
+  /// the file waits for the root directory's lock, whose holder can be that caller or wait for it.
+  /// Calls `callback` with the result, or else `on_blocked` once that may have happened.
+  void submit_locked_task(Scheduler& scheduler, QueueId queue_id, const Inode& inode,
+                          std::function<bool()> task, std::function<void(bool)> callback,
+                          const std::function<void()>& on_blocked);
+
   /// Fails the request, after the `locked_action` of a `wait_for_inode_lock` that has caused it.
   void answer_removexattr(fuse_req_t request);
 
@@ -62,11 +80,18 @@ class FuseKernelCache final : public KernelCache {
     bool sets_root_status = false;
     const Inode* opened_inode = nullptr;  ///< If its attributes need not be current.
     LockedAction locked_action{};         ///< In `wait_for_inode_lock`.
+    /// Reset by the LOOKUP in the private directory.
+    std::optional<TimePoint> start_time = BootClock::now();
   };
 
   /// Returns `action(path)` for a private path of `inode`, or false if the mount has no path.
   bool call_with_path(const Inode& inode, bool sets_size,
                       const std::function<bool(const std::string&)>& action);
+  /// Calls `on_blocked` if an attempt for `file` is slow to reach the private directory, unless
+  /// `has_ended` is set first. Sets it then.
+  void watch_attempts(const client::Handle& file,
+                      const std::shared_ptr<std::atomic<bool>>& has_ended,
+                      const std::function<void()>& on_blocked);
   bool look_up_file(Inode& inode, const std::string& path, bool* is_deferred);
   /// No value unless the thread is in `call_with_path`.
   [[nodiscard]] std::optional<Attempt> find_attempt(pid_t thread_id);
