@@ -15,6 +15,9 @@ namespace rangefs::client {
 /// secret. The file records its own identity, so a copy in a cloned host or container proves
 /// nothing. At an ordinary user's last logout, logind empties /dev/shm, so such a user has a second
 /// file in /var/tmp. Either is a proof.
+///
+/// A lock of one client may guard the writes of another client of the process. So their tokens have
+/// the same secret, and the file of each lists the groups of all. Thread-safe.
 class InstanceFile {
  public:
   struct Group {
@@ -25,11 +28,12 @@ class InstanceFile {
     std::string token;
     std::vector<Group> groups;         ///< Those in which the process has opened or changed files.
     bool has_bounded_changes = false;  ///< See kChangeWindow.
+    bool has_siblings = false;         ///< The process has ended, and had other clients too.
   };
 
   /// Returns null if the host has no usable directory. The client then keeps its locks for a lease.
   [[nodiscard]] static std::unique_ptr<InstanceFile> create();
-  /// Unlocks the files.
+  /// Unlocks the files, which then prove the end of only this client.
   ~InstanceFile();
   InstanceFile(const InstanceFile&) = delete;
   InstanceFile& operator=(const InstanceFile&) = delete;
@@ -37,8 +41,8 @@ class InstanceFile {
   /// The instance token of wire/process_types.h.
   [[nodiscard]] const std::string& get_token() const { return token_; }
   /// Invalidates the file if it cannot be extended, because its list would be incomplete.
-  void add_group(const Group& group) const;
-  void record_unbounded_changes() const;
+  static void add_group(const Group& group);
+  void record_unbounded_changes();
   /// For a client that has left no state at any server.
   void remove_file() const;
 
@@ -55,8 +59,15 @@ class InstanceFile {
   InstanceFile(std::string token, std::vector<LockedFile> files)
       : token_(std::move(token)), files_(std::move(files)) {}
 
+  /// These require the mutex of the process.
+  void invalidate_files() const;
+  void append_group(const Group& group) const;
+  void store_format_version() const;
+
   std::string token_;
   std::vector<LockedFile> files_;
+  bool has_bounded_changes_ = true;
+  bool has_siblings_ = false;
 };
 
 }  // namespace rangefs::client
