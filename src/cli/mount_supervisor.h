@@ -11,6 +11,8 @@
 
 namespace rangefs {
 
+struct Health;
+
 struct MountSupervisorOptions {
   std::filesystem::path data_directory;  ///< Receives mount.lock, mount.log and mount.key.
   std::filesystem::path mountpoint;
@@ -21,7 +23,7 @@ struct MountSupervisorOptions {
 
 /// Keeps one `rangefs mount` process running. That process has its own session and outlives the
 /// server, so that its programs keep their locks across a restart. The next server finds it by its
-/// mountpoint's MountRecord or, until it has mounted, by the lock on mount.lock that it inherits.
+/// mountpoint's MountRecord or, until it serves, by the lock on mount.lock that it inherits.
 /// Destruction ends supervision and leaves the mount running.
 class MountSupervisor {
  public:
@@ -32,12 +34,23 @@ class MountSupervisor {
   static tl::expected<void, std::string> write_server_keys(
       const std::filesystem::path& data_directory, const std::vector<std::string>& public_keys);
 
-  /// Fails if the mountpoint is not a directory. Errors of the mount process are logged.
+  /// Call before the server starts. Fails if `mountpoint` is not a directory, or if the previous
+  /// server's mount runs at another path or cannot reach `data_directory`. Leaves a working
+  /// directory in the mount.
+  static tl::expected<void, std::string> prepare_mountpoint(
+      const std::filesystem::path& data_directory, const std::filesystem::path& mountpoint);
+  /// Whether `mountpoint` leads to a mount that has a process. That may still be connecting.
+  [[nodiscard]] static bool is_mounted(const std::filesystem::path& data_directory,
+                                       const std::filesystem::path& mountpoint);
+  static void check_health(const std::filesystem::path& data_directory,
+                           const std::filesystem::path& mountpoint, Health& health);
+
+  /// Errors of the mount process are logged.
   static tl::expected<std::unique_ptr<MountSupervisor>, std::string> start(
       MountSupervisorOptions options);
 
-  /// Ends supervision, then unmounts unless a program is using the mount. Returns whether it
-  /// unmounted.
+  /// Ends supervision, then unmounts unless a program is using the mount. Returns false if it
+  /// is still mounted.
   bool unmount_if_unused();
 
  private:
@@ -49,7 +62,7 @@ class MountSupervisor {
   void report_mount_exit(int wait_status) const;
 
   MountSupervisorOptions options_;
-  pid_t child_pid_ = -1;
+  std::vector<pid_t> child_pids_;  ///< A process can outlive the detachment of its mount.
   uintmax_t log_offset_ = 0;
   std::jthread thread_;
 };

@@ -63,6 +63,8 @@ tl::expected<void, std::string> ServerDaemon::start() {
   }
   if (!config_.mountpoint.empty()) {
     RANGEFS_RETURN_IF_ERROR(MountSupervisor::check_data_directory(config_.data_directory));
+    RANGEFS_RETURN_IF_ERROR(
+        MountSupervisor::prepare_mountpoint(config_.data_directory, config_.mountpoint));
   }
   auto saved_rules = read_saved_rules(config_.data_directory);
   RANGEFS_RETURN_IF_ERROR(saved_rules);
@@ -199,6 +201,10 @@ tl::expected<void, std::string> ServerDaemon::start_admin() {
   });
   admin_->add_metrics([this] { return collect_metrics(); });
   admin_->add_health_check([this] { return check_health(); });
+  if (!config_.mountpoint.empty()) {
+    admin_->add_health_source(std::bind_front(&MountSupervisor::check_health,
+                                              config_.data_directory, config_.mountpoint));
+  }
   if (config_.monitor) {
     config_.monitor->port = admin_->get_monitor_port();
     fmt::print("monitor on http://{}/\n", format_endpoint(*config_.monitor));
@@ -222,6 +228,10 @@ tl::expected<void, std::string> ServerDaemon::start_mount(
 
 bool ServerDaemon::poll_readiness() {
   constexpr std::chrono::seconds kUnavailabilityTimeout{10};
+  if (!config_.mountpoint.empty() &&
+      !MountSupervisor::is_mounted(config_.data_directory, config_.mountpoint)) {
+    return false;
+  }
   if (!node_) return true;
   const GroupStatus status = node_->get_status();
   if (!status.unavailability_reason.empty()) {

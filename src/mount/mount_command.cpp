@@ -55,7 +55,6 @@ std::vector<int> list_own_descriptors() {
 void detach_daemon(const UniqueFd& parent_pipe, const std::vector<int>& inherited_descriptors) {
   for (const int descriptor : inherited_descriptors) close(descriptor);
   setsid();
-  RANGEFS_CHECK(chdir("/") == 0);
   const UniqueFd null_device(open("/dev/null", O_RDWR | O_CLOEXEC));
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     dup2(null_device.get(), stream);
@@ -70,6 +69,13 @@ void run_mount_command(const MountArguments& arguments) {
       mount::parse_mount_options(arguments.source, arguments.mountpoint, arguments.options)
           .and_then([&](const mount::MountOptions& options) {
             client::set_mount_key_path(options.mount_key_path);
+            if (options.is_supervised) {
+              if (fcntl(mount::kStartLockDescriptor, F_SETFD, FD_CLOEXEC) != 0) {
+                return tl::expected<void, std::string>{
+                    tl::unexpect, "option supervised is only for `rangefs serve --mount`"};
+              }
+              return mount::run_mount(options, [] { close(mount::kStartLockDescriptor); });
+            }
             if (!arguments.is_daemon) return mount::run_mount(options, [] {});
             const std::vector<int> inherited_descriptors = list_own_descriptors();
             parent_pipe = fork_daemon();
@@ -85,17 +91,17 @@ void run_mount_command(const MountArguments& arguments) {
 
 tl::expected<std::vector<std::string>, std::string> list_fence_causes(
     const std::filesystem::path& mountpoint) {
-  auto records = mount::MountRecord::list_records(mountpoint, geteuid());
-  if (!records) return tl::make_unexpected(records.error());
-  const auto current = std::ranges::find(*records, mount::read_device_number(mountpoint.c_str()),
-                                         &mount::MountRecord::get_device);
-  if (current == records->end()) {
+  const std::optional<mount::MountRecord> record = mount::find_mount_record(mountpoint);
+  if (!record) {
     return tl::make_unexpected(
         fmt::format("neither root nor this user has a rangefs mount at {}", mountpoint.native()));
   }
-  const mount::MountRecord record = *current;
-  records->erase(current);
-  return mount::list_fence_causes(record, *records);
+  auto records = record->list_records_at_its_paths();
+  if (!records) return tl::make_unexpected(records.error());
+  std::erase_if(*records, [&](const mount::MountRecord& other) {
+    return other.get_device() == record->get_device();
+  });
+  return mount::list_fence_causes(*record, *records);
 }
 
 void run_fence_status_command(const std::string& mountpoint) {

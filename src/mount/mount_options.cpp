@@ -90,6 +90,8 @@ tl::expected<MountOptions, std::string> parse_mount_options(
       result.client.cache_size = size_t{mebibytes} << 20;
     } else if (name == "mount_key") {
       result.mount_key_path = make_absolute(value);
+    } else if (option == "supervised") {
+      result.is_supervised = true;
     } else if (option == "all_groups") {
       // Gain: the first open in a second group takes 1 round trip, not up to 18. It is off because
       // it costs each group a connection. Turn it on for jobs that use many volumes in a burst.

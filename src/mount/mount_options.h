@@ -8,6 +8,9 @@
 
 namespace rangefs::mount {
 
+/// See MountSupervisor.
+inline constexpr int kStartLockDescriptor = 3;
+
 struct MountOptions {
   std::string source;  ///< As given; shown in /proc/mounts.
   std::string mountpoint;
@@ -15,7 +18,10 @@ struct MountOptions {
   client::ClientOptions client;
   std::vector<std::string> fuse_options;  ///< libfuse validates them.
   std::string mount_key_path;             ///< Set by `serve --mount`. See MountKey.
-  bool follows_symlinks = true;           ///< False for `nosymfollow`, which libfuse does not know.
+  /// Set by `serve --mount`. The process mounts before it connects, connects without a timeout,
+  /// never unmounts, and closes kStartLockDescriptor once it serves.
+  bool is_supervised = false;
+  bool follows_symlinks = true;  ///< False for `nosymfollow`, which libfuse does not know.
   /// The option `shared_mappings` lets programs use MAP_SHARED on any file, from Linux 6.16 on. It
   /// is off because the kernel can lose what a direct read puts into such a mapping, and because
   /// each exclusive unlock must then write back all mappings of the mount. Turn it on only for a

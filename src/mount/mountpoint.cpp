@@ -4,15 +4,17 @@
 #include <fmt/core.h>
 #include <linux/magic.h>
 #include <mntent.h>
+#include <spawn.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/wait.h>
 
-#include <algorithm>
+#include <array>
 #include <cstring>
 #include <memory>
 
 #include "base/unique_fd.h"
-#include "mount/fencing/mount_record.h"
 #include "mount/process/process_tree.h"
 
 namespace rangefs::mount {
@@ -24,6 +26,12 @@ tl::unexpected<std::string> make_mountpoint_error(const fs::path& path, std::str
   return tl::make_unexpected(fmt::format("mountpoint {}: {}", path.native(), reason));
 }
 
+bool is_mount_root(const fs::path& path) {
+  struct statx status {};
+  return statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) == 0 &&
+         (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
 bool has_rangefs_mount(const fs::path& mountpoint) {
   // The table also lists a copy that another mount hides.
   if (struct statfs status{};
@@ -33,7 +41,7 @@ bool has_rangefs_mount(const fs::path& mountpoint) {
   const std::unique_ptr<FILE, int (*)(FILE*)> table{setmntent("/proc/thread-self/mounts", "re"),
                                                     endmntent};
   while (const mntent* entry = table ? getmntent(table.get()) : nullptr) {
-    if (entry->mnt_dir == mountpoint && std::string_view{entry->mnt_type} == "fuse.rangefs") {
+    if (entry->mnt_dir == mountpoint && std::string_view{entry->mnt_type} == kMountType) {
       return true;
     }
   }
@@ -52,14 +60,42 @@ tl::expected<fs::path, std::string> resolve_mountpoint(const fs::path& path) {
   return canonical_path;
 }
 
+std::optional<MountRecord> find_mount_record(const fs::path& path) {
+  const std::optional<dev_t> device = read_device_number(path.c_str());
+  return device ? MountRecord::find_record(*device) : std::nullopt;
+}
+
+std::optional<MountEntry> find_rangefs_mount(const fs::path& path) {
+  struct statx status {};
+  if (statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0 ||
+      (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) {
+    return std::nullopt;
+  }
+  for (const MountEntry& entry : read_mount_table()) {
+    if (entry.mount_id == status.stx_mnt_id && entry.type == kMountType) return entry;
+  }
+  return std::nullopt;
+}
+
 bool has_running_mount(const fs::path& path) {
-  const auto mountpoint = resolve_mountpoint(path);
-  if (!mountpoint) return false;
-  const auto records = MountRecord::list_records(*mountpoint, geteuid());
-  const std::optional<dev_t> device = read_device_number(mountpoint->c_str());
-  return records && std::ranges::any_of(*records, [&](const MountRecord& record) {
-           return record.get_device() == device && record.is_running();
-         });
+  const std::optional<MountRecord> record = find_mount_record(path);
+  return record && record->is_running() && is_mount_root(path);
+}
+
+tl::expected<void, std::string> check_no_running_mount(const fs::path& mountpoint) {
+  if (!has_running_mount(mountpoint)) return {};
+  return make_mountpoint_error(mountpoint, "rangefs is already mounted there");
+}
+
+bool unmount_unused(const fs::path& mountpoint) {
+  if (umount2(mountpoint.c_str(), 0) == 0) return true;
+  if (errno != EPERM) return false;
+  const std::array<const char*, 4> arguments{"fusermount3", "-uq", mountpoint.c_str(), nullptr};
+  pid_t process_id = -1;
+  int status = -1;
+  return posix_spawnp(&process_id, arguments[0], nullptr, nullptr,
+                      const_cast<char**>(arguments.data()), environ) == 0 &&
+         waitpid(process_id, &status, 0) == process_id && status == 0;
 }
 
 bool has_dead_mount(const fs::path& mountpoint) {

@@ -3,8 +3,12 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <tl/expected.hpp>
+
+#include "mount/fencing/mount_record.h"
+#include "mount/process/mount_table.h"
 
 namespace rangefs::mount {
 
@@ -13,8 +17,18 @@ namespace rangefs::mount {
 [[nodiscard]] tl::expected<std::filesystem::path, std::string> resolve_mountpoint(
     const std::filesystem::path& path);
 
+/// These describe the mount to which `path` leads, running or dead. They send it no request.
+[[nodiscard]] std::optional<MountRecord> find_mount_record(const std::filesystem::path& path);
+[[nodiscard]] std::optional<MountEntry> find_rangefs_mount(const std::filesystem::path& path);
+
 /// Whether a process of root or this user serves a mount at `path`. Sends it no request.
 [[nodiscard]] bool has_running_mount(const std::filesystem::path& path);
+
+[[nodiscard]] tl::expected<void, std::string> check_no_running_mount(
+    const std::filesystem::path& mountpoint);
+
+/// Unmounts the FUSE mount at `mountpoint`, unless it is in use. Returns whether it did.
+[[nodiscard]] bool unmount_unused(const std::filesystem::path& mountpoint);
 
 /// Whether the mount at `mountpoint` has lost its process.
 [[nodiscard]] bool has_dead_mount(const std::filesystem::path& mountpoint);

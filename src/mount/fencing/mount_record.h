@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <optional>
 #include <set>
 #include <string>
 #include <tl/expected.hpp>
@@ -17,7 +18,7 @@ namespace rangefs::mount {
 /// directory from systemd-tmpfiles. The error is a message for the user.
 [[nodiscard]] tl::expected<UniqueFd, std::string> open_record_directory();
 
-/// Waits until no other process of this user replaces a mount, and excludes them until the
+/// Waits until no other process of this user creates a mount, and excludes them until the
 /// descriptor is closed. The error is a message for the user.
 [[nodiscard]] tl::expected<UniqueFd, std::string> lock_mount_replacement();
 
@@ -36,6 +37,17 @@ class MountRecord {
   /// this user's inactive records.
   [[nodiscard]] static tl::expected<std::vector<MountRecord>, std::string> list_records(
       const std::filesystem::path& mountpoint, uid_t owner_id);
+  /// Whether a FUSE or network file system has the number `device`.
+  [[nodiscard]] static bool has_file_system(dev_t device);
+  /// The active record of `device` that root or this user has created.
+  [[nodiscard]] static std::optional<MountRecord> find_record(dev_t device);
+  /// Makes the dead mount `device` and its own predecessors those of `mountpoint`. It may have been
+  /// started at another path.
+  [[nodiscard]] static tl::expected<void, std::string> inherit_records(
+      const std::filesystem::path& mountpoint, dev_t device);
+  /// Like `list_records`, for all mountpoints of this record. Includes this one.
+  [[nodiscard]] tl::expected<std::vector<MountRecord>, std::string> list_records_at_its_paths()
+      const;
 
   [[nodiscard]] dev_t get_device() const { return device_; }
   /// True unless the record has been removed or its file system has ended.
@@ -53,6 +65,15 @@ class MountRecord {
  private:
   MountRecord(std::filesystem::path path, dev_t device, ino_t entry_number)
       : path_(std::move(path)), device_(device), entry_number_(entry_number) {}
+
+  /// A record and one of its mountpoints.
+  struct Link;
+  static tl::expected<std::vector<Link>, std::string> list_links(uid_t owner_id);
+  static std::vector<MountRecord> select_records(const std::vector<Link>& links,
+                                                 const std::set<std::string>& locations);
+  /// Creates aliases: symbolic links with this record's name and a suffix.
+  [[nodiscard]] tl::expected<void, std::string> add_mountpoint(
+      const std::filesystem::path& mountpoint) const;
 
   std::filesystem::path path_;
   dev_t device_;

@@ -9,8 +9,8 @@ namespace rangefs::mount {
 /// the constructing thread has died, the child fails every request until that wait has ended.
 class ExitWatchdog {
  public:
-  /// `fuse_descriptor` must be non-blocking.
-  explicit ExitWatchdog(int fuse_descriptor);
+  /// `fuse_descriptor` must be non-blocking. `device` is that of its file system.
+  ExitWatchdog(int fuse_descriptor, dev_t device);
   ExitWatchdog(const ExitWatchdog&) = delete;
   ExitWatchdog& operator=(const ExitWatchdog&) = delete;
   /// Ends the child.

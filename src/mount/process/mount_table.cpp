@@ -22,11 +22,16 @@ std::vector<MountEntry> read_mount_table() {
     // The paths can contain white space other than a blank.
     std::getline(fields.ignore(), entry.root, ' ');
     std::getline(fields, entry.mountpoint, ' ');
-    absl::StrReplaceAll({{"\\040", " "}, {"\\011", "\t"}, {"\\012", "\n"}, {"\\134", "\\"}},
-                        &entry.mountpoint);
     for (std::string field; fields >> field && field != "-";) {
       entry.is_shared |= field.starts_with("shared:");
       entry.is_unbindable |= field == "unbindable";
+    }
+    fields >> entry.type;
+    std::getline(fields.ignore(), entry.source, ' ');
+    for (std::string* text : {&entry.mountpoint, &entry.source}) {
+      absl::StrReplaceAll(
+          {{"\\040", " "}, {"\\011", "\t"}, {"\\012", "\n"}, {"\\043", "#"}, {"\\134", "\\"}},
+          text);
     }
   }
   return entries;

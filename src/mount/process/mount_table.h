@@ -8,6 +8,8 @@
 
 namespace rangefs::mount {
 
+inline constexpr std::string_view kMountType = "fuse.rangefs";
+
 /// See proc_pid_mountinfo(5) and mount_namespaces(7).
 struct MountEntry {
   uint64_t mount_id = 0;
@@ -15,6 +17,8 @@ struct MountEntry {
   dev_t device = 0;
   std::string root;  ///< The mounted directory of the file system.
   std::string mountpoint;
+  std::string type;
+  std::string source;
   bool is_shared = false;
   bool is_unbindable = false;
 };
