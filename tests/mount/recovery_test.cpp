@@ -113,10 +113,18 @@ TEST_F(RecoveryTest, TerminatingTheMountReleasesLocksAndEndsWaits) {
   EXPECT_TRUE(waiter.agent.is_call_pending());
   mount.get_process().send_signal(SIGTERM);
   EXPECT_EQ(mount.get_process().wait_for_exit(), 0);
-  EXPECT_FALSE(is_mounted(mount.get_mountpoint()));
+  EXPECT_EQ(start_agent().open_file(mount.get_path()), -ENOTCONN);
   EXPECT_LT(waiter.agent.finish_call(), 0);
   EXPECT_EQ(holder.agent.write_text(holder.descriptor, 0, "stale"), -ENOTCONN);
   EXPECT_EQ(open_file(start_mount().get_path()).try_lock(0), 0);
+}
+
+TEST_F(RecoveryTest, TerminatingAnUnusedMountUnmountsIt) {
+  MountProcess& mount = start_mount();
+  write_text_file(mount.get_path(), "data");
+  mount.get_process().send_signal(SIGTERM);
+  EXPECT_EQ(mount.get_process().wait_for_exit(), 0);
+  EXPECT_FALSE(is_mounted(mount.get_mountpoint()));
 }
 
 /// The server's data directory is on a tmpfs, so that a busy disk does not delay its syncs.

@@ -120,7 +120,10 @@ class Deployment(common.Workspace):
     def start_mount(self, name, port=None, options=None, prefix=()):
         path, port = self.get_path(name), port or self.port
         arguments = [*(["-o", options] if options else []), *self.mount_options]
+        is_replacement = is_mounted(path)
         process = self.spawn_mount(f"127.0.0.1:{port}", name, arguments, [*prefix, PROGRAM])
+        if is_replacement:
+            wait_until(lambda: os.path.ismount(path), 20, "the dead mount is replaced")
         mount = Mount(path, process, port)
         self.mounts.append(mount)
         os.stat(path)
