@@ -219,7 +219,8 @@ IoResult<> receive_from_store(LogStore& store, const BackupRequest& request,
 IoResult<> receive_from_server(const fs::path& data_directory, const BackupRequest& request,
                                BackupReceiver receive_backup) {
   const AdminSocketPath directory{data_directory};
-  const uint64_t socket_id = getpid();
+  // Commands in different containers can have the same PID.
+  const uint64_t socket_id = make_random_source(std::nullopt)();
   const std::string socket_path = get_backup_socket_path(directory, socket_id);
   absl::Cleanup remove_socket = [&] { unlink(socket_path.c_str()); };
   std::future<AdminResult> command;  // Declared first: closing the sockets ends it.
@@ -251,7 +252,7 @@ IoResult<> receive_from_server(const fs::path& data_directory, const BackupReque
   IoResult<> received = make_io_error(IoErrorKind::kIo, "the server sent no backup");
   if (input) received = receive_backup(std::move(input));
   const AdminResult result = command.get();
-  if (!received && !result) return make_io_error(IoErrorKind::kIo, "{}", result.error());
+  if (!result) return make_io_error(IoErrorKind::kIo, "{}", result.error());
   return received;
 }
 

@@ -169,7 +169,8 @@ class BackupWriter {
         rows(BackupRow{key, encode_value(quota.limits)});
       }
     }
-    for (const auto& [key, schedule] : store_.list_rows<SnapshotScheduleRow>()) {
+    for (auto& [key, schedule] : store_.list_rows<SnapshotScheduleRow>()) {
+      schedule.last_start_seconds = 0;  // A restored store has no snapshot.
       rows(BackupRow{make_row_key<SnapshotScheduleRow>(key), encode_value(schedule)});
     }
     rows(BackupRow{kEpochStartKey, encode_value(find_epoch_start(view_.get_cursor().position))});

@@ -56,11 +56,14 @@ class DifferenceCopier {
   /// Ranges must ascend.
   IoResult<> copy_range(uint64_t offset, uint64_t end_offset) {
     while (offset < end_offset) {
-      const auto extent = source_.find_data_extent(file_id_, offset);
-      RANGEFS_RETURN_IF_ERROR(extent);
-      const uint64_t data_offset =
-          extent->length > 0 ? std::min(extent->offset, end_offset) : end_offset;
-      const uint64_t data_end = std::min(data_offset + extent->length, end_offset);
+      if (offset >= source_data_.end) {
+        const auto extent = source_.find_data_extent(file_id_, offset);
+        RANGEFS_RETURN_IF_ERROR(extent);
+        source_data_ = extent->length > 0 ? Span{extent->offset, extent->offset + extent->length}
+                                          : Span{UINT64_MAX, UINT64_MAX};
+      }
+      const uint64_t data_offset = std::clamp(source_data_.offset, offset, end_offset);
+      const uint64_t data_end = std::min(source_data_.end, end_offset);
       // Also past the former end of the target, which a damaged index node may cover.
       RANGEFS_RETURN_IF_ERROR(clear_range(offset, data_offset));
       for (offset = data_offset; offset < data_end;) {
@@ -186,6 +189,11 @@ class DifferenceCopier {
     return convert_result(result);
   }
 
+  struct Span {
+    uint64_t offset = 0;
+    uint64_t end = 0;
+  };
+
   const StoreView& source_;
   const VerifiedView* verified_source_;  ///< Null for a snapshot.
   FileId file_id_;
@@ -197,6 +205,7 @@ class DifferenceCopier {
   uint64_t next_target_data_ = 0;  ///< The target has a hole from the last range up to here.
   uint64_t target_run_end_ = 0;    ///< Of the data or hole that `may_be_hole` has found last.
   bool is_target_run_hole_ = false;
+  Span source_data_;  ///< The source's data at or after the last range. A search for it is slow.
   CopyOutcome outcome_;
   DataExtent damage_;
   std::string buffer_;

@@ -76,10 +76,12 @@ struct Entry {
 class LiveRestore {
  public:
   LiveRestore(const StoreView& source, const LiveRestoreOptions& options, client::Client& client,
-              TransferReport& report, const std::atomic<bool>& is_cancelled)
+              std::string client_name, TransferReport& report,
+              const std::atomic<bool>& is_cancelled)
       : source_(source),
         options_(options),
         client_(client),
+        client_name_(std::move(client_name)),
         report_(report),
         is_cancelled_(is_cancelled) {}
 
@@ -217,7 +219,8 @@ class LiveRestore {
     const size_t first_index = entries_.size();
     for (const StoredEntry& child : *children) {
       const auto node = nodes.extract(child.name);
-      if (!add_entry(&directory, child.name, child.file_id)) {
+      // The import of an earlier release can have stored a name that no client can use.
+      if (child.name.size() > NAME_MAX || !add_entry(&directory, child.name, child.file_id)) {
         damaged_paths_.push_back(directory.path + "/" + child.name);
         continue;
       }
@@ -283,6 +286,7 @@ class LiveRestore {
                                     AdminJson arguments = AdminJson::object()) const {
     arguments["file_id"] = entry.node->attributes.file_id;
     arguments["is_marked"] = is_marked;
+    arguments["client_name"] = client_name_;
     return run_server_step(arguments).map([](const AdminJson&) {});
   }
 
@@ -904,6 +908,7 @@ class LiveRestore {
   const StoreView& source_;
   const LiveRestoreOptions& options_;
   client::Client& client_;
+  const std::string client_name_;
   TransferReport& report_;
   const std::atomic<bool>& is_cancelled_;
   std::atomic<bool> has_waited_for_grace_ = false;
@@ -931,15 +936,17 @@ IoResult<> restore_live_tree(const StoreView& source, const LiveRestoreOptions& 
   const auto on_event = [&](const client::Event& event) {
     if (event.type == client::EventType::kDisconnected) is_cancelled = true;
   };
+  const std::string name =
+      fmt::format("{} {:016x}", kRestoreClientName, make_random_source(std::nullopt)());
   const auto client =
       client::Client::connect({.addresses = {"unix:" + directory.get_path(kAdminNfsSocketName)},
                                .use_delegations = false,
                                .credentials = client::Credentials{},
-                               .name = kRestoreClientName,
+                               .name = name,
                                .on_event = on_event});
   if (!client) return make_io_error(IoErrorKind::kIo, "{}", format_error(client.error()));
   auto result = std::async(std::launch::async, [&] {
-    return LiveRestore{source, options, **client, report, is_cancelled}.restore_tree();
+    return LiveRestore{source, options, **client, name, report, is_cancelled}.restore_tree();
   });
   while (result.wait_for(std::chrono::milliseconds{20}) != std::future_status::ready) {
     report.print_progress_if_due();

@@ -85,6 +85,14 @@ std::vector<std::string> list_own_snapshots(const LogStore& store,
   return names;
 }
 
+/// Deletes all but the last of `names` that the schedule keeps, unless they are retained.
+void delete_excess_snapshots(LogStore& store, const SnapshotScheduleRow& schedule,
+                             const std::vector<std::string>& names) {
+  for (size_t index = 0; index + schedule.keep_count < names.size(); ++index) {
+    static_cast<void>(store.delete_named_snapshot(names[index]));
+  }
+}
+
 tl::expected<SnapshotScheduleRow, std::string> parse_schedule(const AdminJson& arguments) {
   const std::string name = arguments.at("name");
   if (name.empty() || name.size() > kMaxNameLength || name.front() == '-' ||
@@ -185,6 +193,8 @@ std::vector<std::string> run_snapshot_schedules(LogStore& store, SnapshotCreator
       for (size_t number = 2; std::ranges::find(names, name) != names.end(); ++number) {
         name = fmt::format("{}.{}", first_name, number);
       }
+      // After `keep` was lowered, the store may have no room for another.
+      delete_excess_snapshots(store, schedule, names);
       names.push_back(name);
       if (const auto created = create_snapshot(names.back()); !created) {
         failures.push_back(fmt::format("the schedule {} cannot take its snapshot: {}",
@@ -194,9 +204,7 @@ std::vector<std::string> run_snapshot_schedules(LogStore& store, SnapshotCreator
     }
     // An interval that the clock repeats replaces its own snapshot first, not an older one.
     std::stable_partition(names.begin(), names.end() - 1, is_in_interval);
-    for (size_t index = 0; index + schedule.keep_count < names.size(); ++index) {
-      static_cast<void>(store.delete_named_snapshot(names[index]));
-    }
+    delete_excess_snapshots(store, schedule, names);
     schedule.last_start_seconds = start;
     store.put_row(entry.key, schedule);
   }

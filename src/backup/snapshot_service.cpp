@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/time/time.h>
 
+#include "admin/file_paths.h"
 #include "admin/server_slot.h"
 #include "backup/live_restore.h"
 #include "backup/snapshot_retention.h"
@@ -271,7 +272,10 @@ AdminResult run_restore_step(const ServerSlot& slot, bool serves_root,
        exceeds_quota(reference.store, request.arguments))) {
     return tl::make_unexpected("the restore would exceed a quota; see `rangefs admin quotas`");
   }
-  attached->server.set_restore_mark(request.arguments.at("file_id"), is_marked);
+  if (!attached->server.set_restore_mark(request.arguments.at("file_id"), is_marked,
+                                         request.arguments.value("client_name", ""))) {
+    return tl::make_unexpected("the restore has lost its lock of the file; repeat it");
+  }
   return AdminJson::object();
 }
 
@@ -294,7 +298,10 @@ AdminResult accept_partial_restore(const ServerSlot& slot, const Reference& refe
         return !is_selected;
       });
       if (!is_selected) continue;
-      attached->server.set_restore_mark(file_id, false);
+      if (!attached->server.set_restore_mark(file_id, false)) {
+        return tl::make_unexpected(
+            fmt::format("a restore of {} is running", find_path(reference.store, file_id)));
+      }
       ++file_count;
     }
   }

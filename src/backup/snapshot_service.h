@@ -5,9 +5,9 @@
 
 namespace rangefs {
 
-/// With "file_id" and "is_marked", sets a restore mark, unless "growth_bytes" exceed one of the
-/// file's quotas, or the "byte_count" and "file_count" of "new_owner" exceed that of its "uid".
-/// Without, returns "marked_files" and "serves_root".
+/// With "file_id", "is_marked" and the "client_name" that has its lock, sets a restore mark, unless
+/// "growth_bytes" exceed one of the file's quotas, or the "byte_count" and "file_count" of
+/// "new_owner" exceed that of its "uid". Without, returns "marked_files" and "serves_root".
 inline constexpr const char* kRestoreStepCommandName = "restore-step";
 /// Only puts a restore from a backup, which the caller then runs, in the audit log.
 inline constexpr const char* kRestoreBackupCommandName = "restore-backup";

@@ -140,6 +140,21 @@ template IoResult<> visit_readable_parts(
     LogStore&, FileId, DataExtent, std::string&,
     absl::FunctionRef<IoResult<>(DataExtent, std::string_view)>);
 
+bool is_inside(const std::filesystem::path& path, const std::filesystem::path& directory) {
+  const auto resolve = [](const std::filesystem::path& name) {
+    return std::filesystem::weakly_canonical(std::filesystem::absolute(name));
+  };
+  return *resolve(path).lexically_relative(resolve(directory)).begin() != "..";
+}
+
+IoResult<> check_outside_data_directory(const std::filesystem::path& path,
+                                        const std::filesystem::path& data_directory) {
+  if (!is_inside(path, data_directory)) return {};
+  return make_io_error(IoErrorKind::kInvalid,
+                       "{} is inside the data directory {}; use a directory outside it",
+                       path.native(), data_directory.native());
+}
+
 FileType get_file_type(mode_t mode) {
   for (const auto& [type, mode_type] : kFileTypes) {
     if (mode_type == (mode & S_IFMT)) return type;

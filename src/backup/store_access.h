@@ -48,6 +48,14 @@ IoResult<> visit_readable_parts(
     Source& source, FileId file_id, DataExtent extent, std::string& buffer,
     absl::FunctionRef<IoResult<>(DataExtent part, std::string_view data)> visitor);
 
+/// Whether `path`, which need not exist, is `directory` or below it.
+[[nodiscard]] bool is_inside(const std::filesystem::path& path,
+                             const std::filesystem::path& directory);
+
+/// Fails if `path` is inside the data directory, all of whose names belong to the store.
+IoResult<> check_outside_data_directory(const std::filesystem::path& path,
+                                        const std::filesystem::path& data_directory);
+
 /// Conversions of the S_IFMT bits of a mode.
 FileType get_file_type(mode_t mode);
 mode_t get_mode_type(FileType type);

@@ -272,6 +272,8 @@ IoResult<FileId> resolve_directory(const Store& store, std::string_view path) {
 }  // namespace
 
 IoResult<> export_tree(const ExportOptions& options, TransferReport& report) {
+  RANGEFS_RETURN_IF_ERROR(
+      check_outside_data_directory(options.output_directory, options.data_directory));
   auto offline = open_offline_store(options.data_directory);
   if (!offline && offline.error().kind != IoErrorKind::kLocked && options.ignores_log_corruption) {
     offline = open_offline_store(options.data_directory, /*ignores_log_corruption=*/true);

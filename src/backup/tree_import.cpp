@@ -149,13 +149,12 @@ class TreeImporter {
 
  private:
   IoResult<> open_store() {
-    const fs::path relative_path =
-        fs::weakly_canonical(fs::absolute(options_.data_directory))
-            .lexically_relative(fs::canonical(options_.source_directory));
-    if (*relative_path.begin() != "..") {
+    if (is_inside(options_.data_directory, options_.source_directory)) {
       return make_io_error(IoErrorKind::kInvalid, "the data directory {} is inside the source {}",
                            options_.data_directory.native(), options_.source_directory.native());
     }
+    RANGEFS_RETURN_IF_ERROR(
+        check_outside_data_directory(options_.source_directory, options_.data_directory));
     if (!check_not_group_member(options_.data_directory)) {
       return make_io_error(IoErrorKind::kInvalid,
                            "{} belongs to a replica group: copy the files through a mount",
@@ -301,6 +300,12 @@ class TreeImporter {
 
   IoResult<> import_entry(SourceFile source, FileId directory_id, size_t depth) {
     RANGEFS_RETURN_IF_ERROR(read_attributes(source));
+    // CIFS, NTFS and exFAT limit the characters instead.
+    if (source.name.size() > NAME_MAX) {
+      return make_io_error(IoErrorKind::kInvalid,
+                           "{}: the name has {} bytes, and may have {}; shorten it", source.path,
+                           source.name.size(), NAME_MAX);
+    }
     if (source.name == kPartialName) {
       return make_io_error(IoErrorKind::kInvalid, "{}: the import reserves that name", source.path);
     }

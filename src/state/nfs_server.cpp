@@ -43,8 +43,8 @@ NfsServer::NfsServer(Store& store, NfsServerOptions options, TimePoint now)
   start_call_record_expiry(*state_);
 }
 
-void NfsServer::set_restore_mark(FileId file_id, bool is_marked) {
-  rangefs::set_restore_mark(*state_, file_id, is_marked);
+bool NfsServer::set_restore_mark(FileId file_id, bool is_marked, std::string_view client_name) {
+  return rangefs::set_restore_mark(*state_, file_id, is_marked, client_name);
 }
 
 std::vector<FileId> NfsServer::list_restore_marks() { return rangefs::list_restore_marks(*state_); }

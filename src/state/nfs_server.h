@@ -153,7 +153,7 @@ class NfsServer {
   void apply_lease_notice(const LeaseNotice& notice);
 
   /// See state/recovery/restore_marks.h.
-  void set_restore_mark(FileId file_id, bool is_marked);
+  bool set_restore_mark(FileId file_id, bool is_marked, std::string_view client_name = {});
   [[nodiscard]] std::vector<FileId> list_restore_marks();
   /// See state/arbitration/holders.h. The orphans are freed when it returns.
   bool revoke_orphan_holders(TimePoint now);

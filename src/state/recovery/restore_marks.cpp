@@ -3,10 +3,36 @@
 #include "storage/schema/tables.h"
 
 namespace rangefs {
+namespace {
 
-void set_restore_mark(ServerState& server, FileId file_id, bool is_marked) {
+/// Null if no restore has a lock of the file.
+const Client* find_restore(const FileState& file) {
+  for (const auto& [serial, holder] : file.holders) {
+    const Client& client = *holder->client;
+    if (client.name.owner.starts_with(kRestoreClientName) && !holder->lock_states.empty() &&
+        !client.is_revoked) {
+      return &client;
+    }
+  }
+  return nullptr;
+}
+
+bool is_running(const ServerState& server, const Client* restore) {
+  return restore != nullptr && server.get_lease_time() < restore->lease_expiry.load();
+}
+
+}  // namespace
+
+bool set_restore_mark(ServerState& server, FileId file_id, bool is_marked,
+                      std::string_view client_name) {
   const std::scoped_lock lock{server.restore_mutex};
-  if (server.restore_marked_ids.contains(file_id) == is_marked) return;
+  const LockedFile file = server.files.lock_file(file_id);
+  const Client* restore = find_restore(*file);
+  if (client_name.empty() ? is_running(server, restore)
+                          : restore == nullptr || !restore->name.owner.starts_with(client_name)) {
+    return false;
+  }
+  if (server.restore_marked_ids.contains(file_id) == is_marked) return true;
   if (is_marked) {
     server.restore_marked_ids.insert(file_id);
     server.store.put_row({file_id}, RestoreMarkRow{});
@@ -14,7 +40,8 @@ void set_restore_mark(ServerState& server, FileId file_id, bool is_marked) {
     server.restore_marked_ids.erase(file_id);
     server.store.erase_row<RestoreMarkRow>({file_id});
   }
-  server.files.lock_file(file_id)->has_restore_mark = is_marked;
+  file->has_restore_mark = is_marked;
+  return true;
 }
 
 std::vector<FileId> list_restore_marks(ServerState& server) {
@@ -30,12 +57,10 @@ std::vector<FileId> list_restore_marks(ServerState& server) {
   return file_ids;
 }
 
-Status check_restore_mark_for_read(const FileState& file, const Client& client) {
+Status check_restore_mark_for_read(const ServerState& server, const FileState& file,
+                                   const Client& client) {
   if (!is_refused_by_restore_mark(file, client)) return Status::kOk;
-  for (const auto& [serial, holder] : file.holders) {
-    if (!is_refused_by_restore_mark(file, *holder->client)) return Status::kDelay;
-  }
-  return Status::kIo;
+  return is_running(server, find_restore(file)) ? Status::kDelay : Status::kIo;
 }
 
 void load_restore_marks(ServerState& server) {

@@ -9,7 +9,10 @@
 namespace rangefs {
 
 /// The store logs the change before any later write. No mutex may be held.
-void set_restore_mark(ServerState& server, FileId file_id, bool is_marked);
+/// Changes nothing, and returns false, unless the restore that has a lock of the file has
+/// `client_name`. An empty one requires that no restore with a lease has a lock.
+bool set_restore_mark(ServerState& server, FileId file_id, bool is_marked,
+                      std::string_view client_name = {});
 
 /// The marked files that have a name. Erases the marks of deleted ones. No mutex may be held.
 std::vector<FileId> list_restore_marks(ServerState& server);
@@ -22,8 +25,9 @@ inline bool is_refused_by_restore_mark(const FileState& file, const Client& clie
   return file.has_restore_mark && !client.name.owner.starts_with(kRestoreClientName);
 }
 
-/// For a READ of a marked file: kDelay while a restore has it open, and kIo afterwards. Requires
-/// the file's mutex.
-Status check_restore_mark_for_read(const FileState& file, const Client& client);
+/// For a READ of a marked file: kDelay while a restore with a lease has it locked, and kIo
+/// afterwards. Requires the file's mutex.
+Status check_restore_mark_for_read(const ServerState& server, const FileState& file,
+                                   const Client& client);
 
 }  // namespace rangefs
