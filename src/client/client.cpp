@@ -16,6 +16,7 @@
 #include "client/driver/open_file.h"
 #include "client/driver/routed_call.h"
 #include "client/fencing/mutation.h"
+#include "client/path_retry.h"
 #include "client/session/errors.h"
 
 namespace rangefs::client {
@@ -118,9 +119,9 @@ void start_open(Driver& driver, TimePoint now, RequestId id, Result<Location> ta
   if (options.first_lock && options.first_lock->timeout > kNoWait) {
     timeout = std::min(timeout, options.first_lock->timeout);
   }
-  driver.referrals.apply_known_referrals(*target);
+  const uint32_t group_index = driver.referrals.find_group_index(*target);
   FenceStamp stamp;
-  driver.get_core(target->base.group_index).execute(now, [&](CoreState& core) {
+  driver.get_core(group_index).execute(now, [&](CoreState& core) {
     stamp = get_write_fence(core).get_stamp();
     // A first lock guards the change itself, and may be waiting for the unlock that it would delay.
     if ((!options.truncate && options.creation != Creation::kCreateNew) || options.first_lock)
@@ -139,7 +140,7 @@ void start_open(Driver& driver, TimePoint now, RequestId id, Result<Location> ta
           attempt_options.timeout = remaining;
         open_file(core, id, location, attempt_options, std::move(done), stamp);
       };
-  driver.referrals.record_open(now, target->base.group_index);
+  driver.referrals.record_open(now, group_index);
   RoutedCall<OpenReference>::start(
       driver, now,
       {std::move(*target), options.caller, id, timeout, std::move(attempt), std::move(callback)});
@@ -342,9 +343,12 @@ Result<Attributes> Client::set_path_attributes(std::string_view path,
                                                const AttributeChanges& changes,
                                                const Caller& caller) {
   const FenceStamp stamp = get_fence_stamp(*driver_);
-  return resolve_path(path, caller).and_then([&](const Node& node) {
-    return call_on_entry<Attributes>(*driver_, node.handle, path, [&](CoreState& core, auto done) {
-      client::set_attributes(core, node.handle, changes, caller, std::move(done), stamp);
+  return repeat_while_stale([&] {
+    return resolve_path(path, caller).and_then([&](const Node& node) {
+      return call_on_entry<Attributes>(
+          *driver_, node.handle, path, [&](CoreState& core, auto done) {
+            client::set_attributes(core, node.handle, changes, caller, std::move(done), stamp);
+          });
     });
   });
 }
@@ -390,9 +394,12 @@ Result<void> Client::change_path_extended_attribute(std::string_view path,
                                                     const ExtendedAttributeChange& change,
                                                     const Caller& caller) {
   const FenceStamp stamp = get_fence_stamp(*driver_);
-  return resolve_path(path, caller).and_then([&](const Node& node) {
-    return call_on_entry<void>(*driver_, node.handle, path, [&](CoreState& core, auto done) {
-      client::change_extended_attribute(core, node.handle, change, caller, std::move(done), stamp);
+  return repeat_while_stale([&] {
+    return resolve_path(path, caller).and_then([&](const Node& node) {
+      return call_on_entry<void>(*driver_, node.handle, path, [&](CoreState& core, auto done) {
+        client::change_extended_attribute(core, node.handle, change, caller, std::move(done),
+                                          stamp);
+      });
     });
   });
 }
@@ -451,25 +458,31 @@ Result<void> Client::rename(const Handle& source_directory, std::string_view sou
 Result<Node> Client::create_path(std::string_view path, const NodeSpecification& specification,
                                  const Caller& caller) {
   const FenceStamp stamp = get_fence_stamp(*driver_);
-  return resolve_parent(*driver_, path, caller).and_then([&](const Entry& entry) {
-    return create_entry(*driver_, entry, specification, caller, stamp);
+  return repeat_while_stale([&] {
+    return resolve_parent(*driver_, path, caller).and_then([&](const Entry& entry) {
+      return create_entry(*driver_, entry, specification, caller, stamp);
+    });
   });
 }
 
 Result<void> Client::remove_path(std::string_view path, const Caller& caller) {
   const FenceStamp stamp = get_fence_stamp(*driver_);
-  return resolve_parent(*driver_, path, caller).and_then([&](const Entry& entry) {
-    return remove_entry(*driver_, entry, caller, stamp);
+  return repeat_while_stale([&] {
+    return resolve_parent(*driver_, path, caller).and_then([&](const Entry& entry) {
+      return remove_entry(*driver_, entry, caller, stamp);
+    });
   });
 }
 
 Result<void> Client::rename_path(std::string_view source_path, std::string_view target_path,
                                  const Caller& caller) {
   const FenceStamp stamp = get_fence_stamp(*driver_);
-  const Result<Entry> source = resolve_parent(*driver_, source_path, caller);
-  if (!source) return tl::make_unexpected(source.error());
-  return resolve_parent(*driver_, target_path, caller).and_then([&](const Entry& target) {
-    return rename_entry(*driver_, *source, target, caller, stamp);
+  return repeat_while_stale([&]() -> Result<void> {
+    const Result<Entry> source = resolve_parent(*driver_, source_path, caller);
+    if (!source) return tl::make_unexpected(source.error());
+    return resolve_parent(*driver_, target_path, caller).and_then([&](const Entry& target) {
+      return rename_entry(*driver_, *source, target, caller, stamp);
+    });
   });
 }
 
@@ -615,10 +628,13 @@ void Client::resume() {
 void Client::call_after(Timeout delay, std::function<void()> action) {
   // As a pending call, it keeps deadlock detection away: `action` may release a lock.
   driver_->call_async<void>(
-      [action = std::move(action)](const Result<void>& /*result*/) { action(); },
+      [action = std::move(action)](const Result<void>& result) {
+        if (result) action();
+      },
       [&](TimePoint now, Callback<void> done) {
         driver_->get_core(0).execute(now, [&](CoreState& core) {
-          core.timers.add_timer(now + delay, [done = std::move(done)] { done({}); });
+          core.timers.add_timer(now + std::min(delay, TimePoint::max() - now),
+                                [done = std::move(done)] { done({}); });
         });
       });
 }
