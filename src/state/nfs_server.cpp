@@ -43,8 +43,8 @@ NfsServer::NfsServer(Store& store, NfsServerOptions options, TimePoint now)
   start_call_record_expiry(*state_);
 }
 
-void NfsServer::set_restore_mark(FileId file_id, bool is_marked) {
-  rangefs::set_restore_mark(*state_, file_id, is_marked);
+bool NfsServer::set_restore_mark(FileId file_id, bool is_marked, std::string_view client_name) {
+  return rangefs::set_restore_mark(*state_, file_id, is_marked, client_name);
 }
 
 std::vector<FileId> NfsServer::list_restore_marks() { return rangefs::list_restore_marks(*state_); }
@@ -154,6 +154,12 @@ void NfsServer::set_withheld_paths(std::set<std::string> paths) {
   const std::unique_lock lock{state_->volume_mutex};
   state_->withheld_paths = std::move(paths);
   state_->has_withheld_paths = !state_->withheld_paths.empty();
+}
+
+void NfsServer::set_abandoned_volumes(AbandonedVolumes volumes) {
+  const std::unique_lock lock{state_->volume_mutex};
+  state_->abandoned_volumes = std::move(volumes);
+  state_->has_abandoned_volumes = !state_->abandoned_volumes.root_ids.empty();
 }
 
 std::vector<ParentRestriction> NfsServer::list_parent_restrictions() {

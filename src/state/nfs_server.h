@@ -67,6 +67,7 @@ class NfsServer {
   void set_volume_parents(const std::optional<VolumeParents>& parents);
   /// A lookup that would give the filehandle of one of these directories gets NFS4ERR_DELAY.
   void set_withheld_paths(std::set<std::string> paths);
+  void set_abandoned_volumes(AbandonedVolumes volumes);
   /// The changes that wait until the groups below them enforce them. One leaves the list only when
   /// the store has it, or when it will not be made.
   [[nodiscard]] std::vector<ParentRestriction> list_parent_restrictions();
@@ -153,7 +154,7 @@ class NfsServer {
   void apply_lease_notice(const LeaseNotice& notice);
 
   /// See state/recovery/restore_marks.h.
-  void set_restore_mark(FileId file_id, bool is_marked);
+  bool set_restore_mark(FileId file_id, bool is_marked, std::string_view client_name = {});
   [[nodiscard]] std::vector<FileId> list_restore_marks();
   /// See state/arbitration/holders.h. The orphans are freed when it returns.
   bool revoke_orphan_holders(TimePoint now);
