@@ -458,6 +458,16 @@ TEST_F(KernelClientGuardTest, CurrentPermissionsChangeTheAttributesOfASnapshotsD
   EXPECT_NE(get_change(), previous_change);
 }
 
+TEST_F(KernelClientGuardTest, LinuxIsToldOfAShorterLeaseThanOtherClients) {
+  const auto get_lease_seconds = [](TestClient& client) {
+    const Reply reply = client.call_server(PutRootFhArgs{}, GetAttrArgs{{Attr::kLeaseTime}});
+    return XdrReader{std::string_view{reply.record}.substr(reply.record.size() - 4)}
+        .read_value<uint32_t>();
+  };
+  EXPECT_EQ(get_lease_seconds(*kernel_), 8);
+  EXPECT_EQ(get_lease_seconds(add_client("clerk")), kLease.count());
+}
+
 TEST_F(PendingChangeTest, UnlockDoesNotWaitForALaterWrite) {
   ASSERT_EQ(wait_for_status(*kernel_, send_write(*kernel_, ledger_)), Status::kGrace);
   ASSERT_EQ(wait_for_status(*kernel_, send_unlock()), Status::kDelay);

@@ -15,6 +15,9 @@ using nfs::Bitmap;
 constexpr uint32_t kNanosecondsPerSecond = 1'000'000'000;
 constexpr uint32_t kModeBits = 07777;
 constexpr uint32_t kMaxLinkCount = 65000;
+/// An idle Linux client reconnects only for its renewal, and other clients' locks can wait for
+/// that. It renews after two thirds of the lease that it is told of, but at most every 5 s.
+constexpr std::chrono::seconds kMaxLinuxLeaseAttribute{8};
 
 const Bitmap kWriteOnly{Attr::kTimeAccessSet, Attr::kTimeModifySet, Attr::kModeUmask};
 const Bitmap kPosixAcls{Attr::kAccessAcl, Attr::kDefaultAcl};
@@ -107,6 +110,9 @@ nfs::Attributes get_attributes(const Compound& compound, const FileMetadata& fil
                                const Bitmap& mask) {
   ServerState& server = compound.get_server();
   const Bitmap supported = nfs::get_known_attributes() - kPosixAcls - Bitmap{Attr::kLacksXattrs};
+  const bool is_linux = compound.session && compound.get_client().is_linux;
+  const auto lease =
+      is_linux ? std::min(server.options.lease, kMaxLinuxLeaseAttribute) : server.options.lease;
   nfs::Attributes attributes{
       .mask = (mask & supported) - kWriteOnly,
       .supported_attrs = supported,
@@ -114,7 +120,7 @@ nfs::Attributes get_attributes(const Compound& compound, const FileMetadata& fil
       .change = file.change,
       .size = file.size,
       .fsid = {boost::endian::load_big_u64(server.store_id.data()), file.volume_id},
-      .lease_time = static_cast<uint32_t>(server.options.lease.count()),
+      .lease_time = static_cast<uint32_t>(lease.count()),
       .acl_support = nfs::kSupportedAceTypes,
       .fileid = file.file_id,
       .max_file_size = Store::kMaxFileSize,
