@@ -9,4 +9,4 @@ the confirmations. It takes its earlier fences from its entry in etcd.
 
 **Cost.** The grace period after a restore lasts until those groups answer, also in a cluster without kernel clients. The log says so after 10 s. A host that is cut off is fenced even if it had no lock.
 
-**Tests.** `FormerHostTest`, and `cluster/restored_group_does_not_fence_kernel_client` on Linux 6.12.
+**Tests.** `FormerHostTest`, `cluster/restored_group_fences_raw_kernel_client` (also `--root`), and `cluster/restored_group_does_not_fence_kernel_client` on Linux 6.12.
