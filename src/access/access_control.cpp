@@ -58,15 +58,24 @@ AccessControl::Decision AccessControl::decide_access(const AccessPolicy& policy,
       peer.local_peer && policy.is_trusted_user(*peer.local_peer)) {
     return {.access = {.squash_root = false}};
   }
-  if (peer.has_mount_key) return {.access = {.squash_root = policy.squash_root}};
   Decision decision;
+  if (peer.has_mount_key) {
+    // The rule that it has on its own member. Without one, it has full access there too.
+    const ClientRule* rule = policy.rules.find_rule({.unix_path = policy.mount_socket_path});
+    if (rule != nullptr) decision.access = rule->access;
+    if (!decision.access.squash_root) decision.access.squash_root = policy.squash_root;
+    return decision;
+  }
   if (!policy.allows_network(identity.address)) {
     return {make_refusal(kUnlistedNetworkReason)};
   }
   if (peer.certificate) {
-    if (!policy.tls) return {make_refusal("the server no longer offers TLS")};
+    const auto refuse_certificate = [](std::string reason) {
+      return Decision{.access = make_refusal(std::move(reason)), .is_certificate_refused = true};
+    };
+    if (!policy.tls) return refuse_certificate("the server no longer offers TLS");
     const auto expiry = policy.tls->get_trust_store().verify_client(*peer.certificate);
-    if (!expiry) return {make_refusal("TLS: " + expiry.error().message)};
+    if (!expiry) return refuse_certificate("TLS: " + expiry.error().message);
     decision.client_expiry = *expiry;
   } else if (policy.require_tls && identity.unix_path.empty()) {
     return {make_refusal("require_tls is set")};
@@ -114,6 +123,8 @@ bool AccessControl::admit_connection(Connection& connection, int socket,
     if (policy != policy_) continue;
     connection.access = std::move(decision.access);
     entries_[&connection] = {peer, decision.client_expiry};
+    // The handshake can be old, as on a standby. Only a new one brings a renewed certificate.
+    if (decision.is_certificate_refused) connection.close_connection();
     return true;
   }
 }

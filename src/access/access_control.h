@@ -42,6 +42,8 @@ struct AccessPolicy {
   ClientRules rules;
   /// A trusted user on this Unix socket has full access, as root too.
   std::string administrator_socket_path;
+  /// The rules treat a peer with a mount key as a client of this Unix socket.
+  std::string mount_socket_path;
 
   [[nodiscard]] bool allows_network(const SocketAddress& address) const;
   [[nodiscard]] bool is_trusted_user(const LocalPeer& peer) const;
@@ -114,6 +116,7 @@ class AccessControl {
     ClientAccess access;
     CalendarTime client_expiry = CalendarTime::max();
     bool needs_groups = false;  ///< Those of `access.local_user` are in the user database.
+    bool is_certificate_refused = false;
   };
   struct Entry {
     std::shared_ptr<const Peer> peer;

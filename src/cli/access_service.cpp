@@ -57,7 +57,8 @@ AccessService::AccessService(const ServeConfig& config, ConfigLoader load_config
     : load_config_(std::move(load_config)),
       admin_(admin),
       fixed_settings_(config.fixed_settings),
-      mount_socket_path_(config.mountpoint.empty() ? "" : config.get_mount_endpoint().unix_path),
+      mount_socket_path_(config.get_mount_endpoint().unix_path),
+      has_mount_(!config.mountpoint.empty()),
       socket_directory_(config.data_directory),
       control_(std::make_shared<AccessControl>(
           AccessPolicy{}, [&admin](const auto& refusal) { audit_refusal(admin, refusal); })),
@@ -89,9 +90,10 @@ AccessService::AccessService(const ServeConfig& config, ConfigLoader load_config
 AccessPolicy AccessService::combine_policies() const {
   AccessPolicy policy = own_policy_;
   policy.administrator_socket_path = get_administrator_endpoint().unix_path;
+  policy.mount_socket_path = mount_socket_path_;
   if (own_rule_text_.empty()) policy.rules = inherited_rules_;
   // Only those who can read the data directory can reach this socket.
-  if (policy.rules.get_rule_count() > 0 && !mount_socket_path_.empty()) {
+  if (policy.rules.get_rule_count() > 0 && has_mount_) {
     policy.rules.append_rule({.unix_paths = {mount_socket_path_}});
   }
   return policy;

@@ -54,6 +54,7 @@ class AccessService {
   AdminService& admin_;
   const std::map<std::string, std::string> fixed_settings_;
   const std::string mount_socket_path_;
+  const bool has_mount_;
   const AdminSocketPath socket_directory_;
   const std::shared_ptr<AccessControl> control_;
 

@@ -23,6 +23,7 @@ struct TlsContext::State {
   TlsFiles files;  ///< Absolute paths, because the process may change its directory.
   std::string file_contents;
   TrustStore trust;
+  std::string own_identity;
   Expiry own_expiry;
 };
 
@@ -107,9 +108,9 @@ TrustStore load_trust_store(const TlsFiles& files) {
                   trust.error().message);
 }
 
-/// Returns the first expiry in the chain.
-Expiry load_own_certificate(gnutls_certificate_credentials_t credentials, const TlsFiles& files) {
-  const auto chain = load_certificates("certificate", files.certificate_file).certificates;
+/// Returns the chain.
+std::vector<Certificate> load_own_certificate(gnutls_certificate_credentials_t credentials, const TlsFiles& files) {
+  auto chain = load_certificates("certificate", files.certificate_file).certificates;
   // GnuTLS parses fewer encodings than OpenSSL.
   std::string chain_text;
   for (const Certificate& certificate : chain) chain_text += certificate.encode_pem();
@@ -122,8 +123,7 @@ Expiry load_own_certificate(gnutls_certificate_credentials_t credentials, const 
       code < 0) {
     throw LoadError("private key", files.key_file, gnutls_strerror(code));
   }
-  const Certificate& first = *std::ranges::min_element(chain, {}, &Certificate::get_expiry);
-  return {Expiry::Kind::kOwnCertificate, first.get_identity(), first.get_expiry()};
+  return chain;
 }
 
 }  // namespace
@@ -147,7 +147,10 @@ NetResult<TlsContext> TlsContext::create(TlsRole role, const TlsFiles& files,
   // Read first, so that `reload_files` notices a change during the loading.
   state->file_contents = concatenate_files(files);
   try {
-    state->own_expiry = load_own_certificate(credentials, files);
+    const std::vector<Certificate> chain = load_own_certificate(credentials, files);
+    const Certificate& first = *std::ranges::min_element(chain, {}, &Certificate::get_expiry);
+    state->own_expiry = {Expiry::Kind::kOwnCertificate, first.get_identity(), first.get_expiry()};
+    state->own_identity = chain.front().get_identity();
     state->trust = load_trust_store(files);
   } catch (const LoadError& error) {
     return make_net_error(EINVAL, error.what());
@@ -161,6 +164,12 @@ NetResult<TlsContext> TlsContext::reload_files() const {
   if (concatenate_files(state_->files) == state_->file_contents) return *this;
   return create(state_->role, state_->files, state_->alpn_protocol);
 }
+
+bool TlsContext::has_same_files(const TlsContext& other) const {
+  return state_->file_contents == other.state_->file_contents;
+}
+
+const std::string& TlsContext::get_own_identity() const { return state_->own_identity; }
 
 const TrustStore& TlsContext::get_trust_store() const { return state_->trust; }
 

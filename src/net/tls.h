@@ -41,6 +41,10 @@ class TlsContext {
 
   /// A context from the files' current contents: this one if they are unchanged.
   [[nodiscard]] NetResult<TlsContext> reload_files() const;
+  /// Whether both were created from the same contents.
+  [[nodiscard]] bool has_same_files(const TlsContext& other) const;
+  /// See `Certificate::get_identity`.
+  [[nodiscard]] const std::string& get_own_identity() const;
   [[nodiscard]] const TrustStore& get_trust_store() const;
   /// The first expiry in this side's certificate chain.
   [[nodiscard]] const Expiry& get_own_expiry() const;
