@@ -68,9 +68,37 @@ void resolve_rule(const RuleAccounts& accounts, ClientAccess& access,
   }
 }
 
+bool needs_database(const RuleAccounts& accounts) {
+  const auto has_name = [](const std::vector<std::string>& names) {
+    return !std::ranges::all_of(
+        names, [](const std::string& name) { return parse_account_id(name).has_value(); });
+  };
+  return has_name(accounts.users) || has_name(accounts.groups) ||
+         (!accounts.mapped_user.empty() &&
+          (!parse_account_id(accounts.mapped_user) || accounts.mapped_groups.empty() ||
+           has_name(accounts.mapped_groups)));
+}
+
 }  // namespace
 
-ResolvedPolicy resolve_accounts(AccessPolicy policy) {
+AccessPolicy resolve_without_database(AccessPolicy policy, const AccessPolicy& previous) {
+  std::vector<std::string> warnings;
+  for (const auto list : {&AccessPolicy::trusted_users, &AccessPolicy::monitor_users}) {
+    auto& [names, uids] = policy.*list;
+    uids = names == (previous.*list).names ? (previous.*list).uids
+                                           : find_known_ids({}, names, parse_account_id, warnings);
+  }
+  policy.rules.update_access([&](const RuleAccounts& accounts, ClientAccess& access) {
+    if (needs_database(accounts)) {
+      access.refusal = accounts.origin + ": the user database of this host does not answer";
+    } else {
+      resolve_rule(accounts, access, warnings);
+    }
+  });
+  return policy;
+}
+
+ResolvedPolicy resolve_accounts(AccessPolicy policy, const std::function<void()>& on_progress) {
   std::vector<std::string> warnings;
   policy.trusted_users.uids =
       find_known_ids("trusted_users", policy.trusted_users.names, find_user_id, warnings);
@@ -78,6 +106,7 @@ ResolvedPolicy resolve_accounts(AccessPolicy policy) {
       find_known_ids("monitor_users", policy.monitor_users.names, find_user_id, warnings);
   policy.rules.update_access([&](const RuleAccounts& accounts, ClientAccess& access) {
     resolve_rule(accounts, access, warnings);
+    if (on_progress) on_progress();
   });
   return {std::move(policy), std::move(warnings)};
 }

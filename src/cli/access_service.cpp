@@ -22,6 +22,11 @@ constexpr int kAccountPauseFactor = 20;
 constexpr Duration kMinAccountPause = std::chrono::seconds{5};
 constexpr Duration kMaxAccountPause = std::chrono::seconds{30};
 constexpr std::chrono::seconds kAccountAgeWarningTime{60};
+/// For the lookups of one rule. It outlasts a directory client's change to another server.
+constexpr std::chrono::seconds kAccountLookupTimeout{60};
+
+constexpr const char* kExpiredAccountsMessage =
+    "the user database does not answer, so the clients of rules that need it are refused";
 
 struct ExpiryDescription {
   const char* label;
@@ -78,10 +83,9 @@ AccessService::AccessService(const ServeConfig& config, ConfigLoader load_config
   expiry_thread_ = start_periodic_thread([this] {
     control_->close_expired_connections(get_calendar_time());
     control_->resume_overdue_admissions();
-    if (control_->take_outdated_groups_flag()) {
-      const std::lock_guard lock{mutex_};
-      control_->replace_policy(*control_->get_policy());
-    }
+    const std::lock_guard lock{mutex_};
+    if (control_->take_outdated_groups_flag()) control_->replace_policy(*control_->get_policy());
+    expire_accounts();
     return kExpiryCheckInterval;
   });
   account_thread_ = start_periodic_thread([this] { return refresh_accounts(); });
@@ -107,13 +111,17 @@ size_t AccessService::apply_policy(std::unique_lock<std::mutex>& lock) {
     version = settings_version_;
     read_time = BootClock::now();
     AccessPolicy policy = combine_policies();
+    if (lookup_count_++ == 0) lookup_progress_time_ = read_time;
     lock.unlock();
-    resolved = resolve_accounts(std::move(policy));
+    resolved =
+        resolve_accounts(std::move(policy), [this] { lookup_progress_time_ = BootClock::now(); });
     lock.lock();
+    --lookup_count_;
   }
   // Another thread may have applied these settings with a later state of the database.
   if (version == applied_version_ && read_time < account_read_time_) return 0;
   account_read_time_ = read_time;
+  expired_version_ = 0;
   const std::set<std::string> logged_warnings{account_warnings_.begin(), account_warnings_.end()};
   account_warnings_ = std::move(resolved.warnings);
   for (const std::string& warning : account_warnings_) {
@@ -124,6 +132,17 @@ size_t AccessService::apply_policy(std::unique_lock<std::mutex>& lock) {
     return 0;
   }
   return control_->replace_policy(std::move(resolved.policy));
+}
+
+void AccessService::expire_accounts() {
+  if (lookup_count_ == 0 || expired_version_ == settings_version_ ||
+      BootClock::now() < lookup_progress_time_.load() + kAccountLookupTimeout) {
+    return;
+  }
+  expired_version_ = settings_version_;
+  const size_t closed_count = control_->replace_policy(
+      resolve_without_database(combine_policies(), *control_->get_policy()));
+  spdlog::error("{}: {} connections closed", kExpiredAccountsMessage, closed_count);
 }
 
 Duration AccessService::refresh_accounts() {
@@ -249,7 +268,9 @@ void AccessService::check_health(Health& health) const {
         fmt::format("accounts that cannot be resolved: {}; first {}", account_warnings_.size(),
                     fmt::join(std::span{account_warnings_}.first(listed_count), "; ")));
   }
-  if (BootClock::now() - account_read_time_ > kAccountAgeWarningTime) {
+  if (expired_version_ != 0) {
+    health.warnings.emplace_back(kExpiredAccountsMessage);
+  } else if (BootClock::now() - account_read_time_ > kAccountAgeWarningTime) {
     health.warnings.push_back(
         fmt::format("the user database is slow: the users and groups in effect are over {} s old",
                     kAccountAgeWarningTime.count()));

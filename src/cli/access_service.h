@@ -46,6 +46,8 @@ class AccessService {
   size_t apply_policy(std::unique_lock<std::mutex>& lock);
   /// Returns the time until the next refresh.
   Duration refresh_accounts();
+  /// Requires `mutex_`. Withdraws the rights that a blocked lookup can no longer confirm.
+  void expire_accounts();
   void check_health(Health& health) const;
   [[nodiscard]] std::vector<MetricSample> collect_metrics() const;
   [[nodiscard]] std::vector<Expiry> list_expiries() const;
@@ -67,6 +69,9 @@ class AccessService {
   uint64_t applied_version_ = 0;
   std::vector<std::string> account_warnings_;
   TimePoint account_read_time_;  ///< When the lookup of the accounts in effect began.
+  size_t lookup_count_ = 0;      ///< The threads that read the user database.
+  std::atomic<TimePoint> lookup_progress_time_;
+  uint64_t expired_version_ = 0;  ///< Of the settings in effect without the database, or 0.
   std::string inheritance_error_;
   std::string reload_warning_;
   CopyWaiter wait_for_copy_;

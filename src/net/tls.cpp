@@ -109,7 +109,8 @@ TrustStore load_trust_store(const TlsFiles& files) {
 }
 
 /// Returns the chain.
-std::vector<Certificate> load_own_certificate(gnutls_certificate_credentials_t credentials, const TlsFiles& files) {
+std::vector<Certificate> load_own_certificate(gnutls_certificate_credentials_t credentials,
+                                              const TlsFiles& files) {
   auto chain = load_certificates("certificate", files.certificate_file).certificates;
   // GnuTLS parses fewer encodings than OpenSSL.
   std::string chain_text;

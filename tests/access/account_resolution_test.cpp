@@ -41,5 +41,27 @@ TEST(AccountResolutionTest, UnknownAccountLosesOnlyItsOwnAccess) {
   EXPECT_FALSE(has_same_accounts(resolved, policy));
 }
 
+TEST(AccountResolutionTest, WithoutTheDatabaseOnlyRulesWithoutNamesApply) {
+  const AccessPolicy policy{.trusted_users = {.names = {"root"}},
+                            .rules = parse_client_rule_text(R"(client = [
+      {certificate = "CN=name", map_to_user = "root", map_to_groups = [6]},
+      {certificate = "CN=memberships", map_to_user = 5},
+      {certificate = "CN=list", users = [5], groups = "root"},
+      {certificate = "CN=numbers", map_to_user = 5, map_to_groups = [6]},
+      {certificate = "CN=ranges", users = ["5-9"], groups = [6]},
+    ])",
+                                                            "rules")
+                                         .value()};
+  const AccessPolicy previous = resolve_accounts(policy).policy;
+  const AccessPolicy expired = resolve_without_database(policy, previous);
+  EXPECT_THAT(expired.trusted_users.uids, ElementsAre(0));
+  for (const char* subject : {"CN=name", "CN=memberships", "CN=list"}) {
+    EXPECT_THAT(get_access(expired, subject).refusal, HasSubstr("does not answer")) << subject;
+  }
+  for (const char* subject : {"CN=numbers", "CN=ranges"}) {
+    EXPECT_EQ(get_access(expired, subject), get_access(previous, subject)) << subject;
+  }
+}
+
 }  // namespace
 }  // namespace rangefs
