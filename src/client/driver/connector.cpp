@@ -174,6 +174,7 @@ Result<ServerStream> Connector::connect(
   Duration pause = last_connect_time_ + kMinConnectInterval - start_time;
   Error error{.code = ErrorCode::kConnectionFailed};
   std::set<std::string> reported_messages;
+  std::map<std::string, std::string> tls_errors;  // By endpoint, if its last attempt had one.
   PendingHandshakes handshakes{resolver_, is_cancelled_};
   for (size_t attempt_count = 1; sleep_for(pause); ++attempt_count) {
     const std::vector<Endpoint> endpoints = list_candidates();
@@ -196,7 +197,19 @@ Result<ServerStream> Connector::connect(
     }
     const int error_number = stream.error().error_number;
     if (error.detail.empty() || now < deadline) error.detail = stream.error().message;
-    if (now >= deadline || (error_number == EPROTO && deadline != TimePoint::max())) break;
+    if (error_number == EPROTO) {
+      tls_errors[format_endpoint(endpoint)] = stream.error().message;
+    } else if (now < deadline) {
+      tls_errors.erase(format_endpoint(endpoint));
+    }
+    // One member's certificate says nothing about the others'.
+    const bool have_all_failed = std::ranges::all_of(endpoints, [&](const Endpoint& other) {
+      return tls_errors.contains(format_endpoint(other));
+    });
+    if (now >= deadline || (have_all_failed && deadline != TimePoint::max())) {
+      if (!tls_errors.empty()) error.detail = tls_errors.begin()->second;
+      break;
+    }
     if ((error_number == EPROTO || error_number == EACCES) && on_protocol_error &&
         reported_messages.insert(error.detail).second) {
       on_protocol_error(error.detail);

@@ -22,10 +22,10 @@ class Connector {
 
   /// Tries the endpoints in turn, with backoff, until one answers. With several endpoints it starts
   /// after the one last connected. Fails at `deadline`, after `cancel`, or, if there is a
-  /// deadline, at a TLS error. A client with no state to reclaim backs off further from a server
-  /// that seems overloaded. `on_protocol_error` gets each distinct TLS error that is retried.
-  /// `on_long_outage` runs once the outage is longer than a failover, and then repeatedly: at that
-  /// interval with `has_state`, and otherwise with backoff.
+  /// deadline, once every endpoint has given a TLS error. A client with no state to reclaim backs
+  /// off further from a server that seems overloaded. `on_protocol_error` gets each distinct TLS
+  /// error that is retried. `on_long_outage` runs once the outage is longer than a failover, and
+  /// then repeatedly: at that interval with `has_state`, and otherwise with backoff.
   [[nodiscard]] Result<ServerStream> connect(
       TimePoint deadline, bool has_state,
       const std::function<void(const std::string&)>& on_protocol_error = {},

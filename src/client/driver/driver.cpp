@@ -181,6 +181,7 @@ struct Driver::Channel final : CoreEffects {
     return store_id.empty() || store_id == absl::BytesToHexString(std::string{server_scope});
   }
 
+  [[nodiscard]] std::string get_own_identity() const override { return own_identity; }
   [[nodiscard]] bool expects_failover_notice() const override {
     return standbys.has_all_standbys();
   }
@@ -252,6 +253,7 @@ struct Driver::Channel final : CoreEffects {
   StandbyConnections standbys;
   std::thread connector_thread;
   TimePoint reconnect_time;  ///< The earliest.
+  std::string own_identity;  ///< On the latest connection.
   /// Of the servers that this channel has used. Absent if one of them did not name itself.
   std::optional<uint64_t> highest_epoch = 0;
   bool is_connecting = false;
@@ -361,7 +363,8 @@ Result<void> Driver::start() {
     auto context =
         TlsContext::create(TlsRole::kClient, {tls->certificate_file, tls->key_file, tls->ca_file});
     if (!context) return tl::make_unexpected(make_errno_error(EINVAL, context.error().message));
-    tls_ = {std::move(*context), tls->server_name};
+    tls_ = {std::move(*context), tls->server_name,
+            !std::ranges::all_of(*endpoints, &Endpoint::is_unix)};
   }
   caller_epoll_.reset(epoll_create1(EPOLL_CLOEXEC));
   background_epoll_.reset(epoll_create1(EPOLL_CLOEXEC));
@@ -577,6 +580,7 @@ Statistics Driver::get_statistics() {
 void Driver::attach_connection(Channel& channel, ServerStream server) {
   const TimePoint now = BootClock::now();
   channel.standbys.set_primary(server, now);
+  channel.own_identity = server.tls_context ? server.tls_context->get_own_identity() : "";
   channel.reconnect_time = {};
   if (server.member_name.empty()) {
     channel.highest_epoch.reset();

@@ -61,12 +61,15 @@ NetResult<void> authenticate_server(ServerStream& server, std::optional<TlsSetti
                                     TimePoint deadline) {
   const auto keys = mount_key_store ? mount_key_store->load_keys() : std::nullopt;
   server.has_mount_key = keys.has_value();
-  if (server.endpoint.is_unix()) return {};  // The socket's permissions identify the server.
+  // The permissions of a Unix socket identify its server.
+  const bool is_unix = server.endpoint.is_unix();
+  if (is_unix && !(tls && tls->covers_unix_sockets)) return {};
   if (tls) {
     // A renewal replaces several files, so they may not fit together at this moment.
     if (auto renewed = tls->context.reload_files()) tls->context = std::move(*renewed);
-    return server.stream.start_rpc_tls(
-        tls->context, tls->server_name.empty() ? server.endpoint.host : tls->server_name, deadline);
+    server.tls_context = tls->context;
+    const std::string& name = tls->server_name.empty() ? server.endpoint.host : tls->server_name;
+    return server.stream.start_rpc_tls(tls->context, is_unix ? "" : name, deadline);
   }
   if (!mount_key_store) return {};
   if (!keys) return make_net_error(EACCES, "the file of mount_key has no key");

@@ -14,6 +14,8 @@ namespace rangefs::client {
 struct TlsSettings {
   TlsContext context;
   std::string server_name;  ///< Empty means the host of the address.
+  /// For a client that may also reach its group over TCP, so that it has one identity.
+  bool covers_unix_sockets = false;
 };
 
 /// An authenticated connection, and what its server has said about itself.
@@ -21,9 +23,10 @@ struct ServerStream {
   Endpoint endpoint;
   Stream stream;
   bool has_mount_key = false;
-  std::optional<MemberList> members;  ///< Absent unless the server belongs to a replica group.
-  std::string member_name;            ///< Empty if the server lacks kAwaitPrimaryProcedure.
-  bool has_other_root_group = false;  ///< False too for a server of release 0.5.0.
+  std::optional<TlsContext> tls_context;  ///< If this client has presented a certificate.
+  std::optional<MemberList> members;      ///< Absent unless the server belongs to a replica group.
+  std::string member_name;                ///< Empty if the server lacks kAwaitPrimaryProcedure.
+  bool has_other_root_group = false;      ///< False too for a server of release 0.5.0.
 };
 
 /// Makes every TCP connection of this process authenticate both sides with the keys of a

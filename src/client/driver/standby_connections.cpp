@@ -39,8 +39,13 @@ void StandbyConnections::set_primary(const ServerStream& server, TimePoint now) 
   primary_name_ = server.member_name;
   primary_list_ = *server.members;
   member_names_ = {{format_endpoint(server.endpoint), primary_name_}};
-  if (const auto entry = standbys_.find(primary_name_); entry != standbys_.end()) {
-    remove_standby(entry);
+  for (auto next = standbys_.begin(); next != standbys_.end();) {
+    const auto entry = next++;
+    const std::optional<TlsContext>& context = entry->second.server.tls_context;
+    // After a renewal, a failover must not bring the previous certificate back.
+    const bool is_outdated =
+        context && server.tls_context && !context->has_same_files(*server.tls_context);
+    if (entry->first == primary_name_ || is_outdated) remove_standby(entry);
   }
   update_completeness();
   schedule_connect(kMinConnectInterval, now);

@@ -71,10 +71,12 @@ bool Session::decode_call_queries(Reply& reply, size_t count) {
   for (size_t index = 0; index < count; ++index) {
     nfs::FindCallResult result;
     if (!reply.take_result(result)) return false;
+    // The server finds only the records of the identity that asks.
+    const bool has_other_identity = unresolved_calls_.front().identity != session_identity_;
     std::shared_ptr<Request> request = take_next_request(unresolved_calls_);
     if (result.is_found) {
       request->handle_recorded_result(result);
-    } else if (context_.now - request->send_time > kMaxCallAge) {
+    } else if (has_other_identity || context_.now - request->send_time > kMaxCallAge) {
       request->handle_failure(make_errno_error(EIO, "the call's result is no longer known"));
     } else {
       request->handle_missing_record();

@@ -26,6 +26,8 @@ class CoreEffects {
   [[nodiscard]] virtual bool has_user_changed() const { return false; }
   /// False if the connection must lead to another store than the one with this server scope.
   [[nodiscard]] virtual bool is_expected_store(std::string_view /*server_scope*/) { return true; }
+  /// The identity in this client's certificate on the current connection, or empty.
+  [[nodiscard]] virtual std::string get_own_identity() const { return {}; }
   /// Whether the caller will learn of a failover without the core's probes.
   [[nodiscard]] virtual bool expects_failover_notice() const { return false; }
   virtual void report_event(const Event& event) = 0;

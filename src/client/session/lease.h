@@ -34,6 +34,12 @@ class Lease {
     }
   }
 
+  /// Until the next renewal, which is due at once.
+  void expire(TimePoint now) {
+    renewal_time_ = std::min(renewal_time_, now - get_renewal_interval());
+    deadline_.store(std::min(get_deadline(), now), std::memory_order_release);
+  }
+
   [[nodiscard]] TimePoint get_deadline() const { return deadline_.load(std::memory_order_acquire); }
   [[nodiscard]] Duration get_renewal_interval() const {
     return std::min<Duration>(period_ / 4, kMaxRenewalInterval);

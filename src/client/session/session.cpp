@@ -415,7 +415,7 @@ void Session::discard_session() {
   std::vector<UnresolvedCall> calls;
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     if (slots_[index].request)
-      calls.push_back({index, slots_[index].call_serial, release_slot(index)});
+      calls.push_back({index, slots_[index].call_serial, release_slot(index), session_identity_});
   }
   std::stable_sort(calls.begin(), calls.end(), [](const auto& left, const auto& right) {
     return left.request->send_time > right.request->send_time;

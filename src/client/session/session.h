@@ -189,6 +189,7 @@ class Session {
     uint32_t slot_index = 0;
     uint64_t serial = 0;
     std::shared_ptr<Request> request;
+    std::string identity;  ///< Of its session.
   };
 
   /// The low bits of an XID are its slot index, or kMaxSlotCount for a call outside the session.
@@ -307,6 +308,8 @@ class Session {
   ServerClock server_clock_;
   TimePoint last_death_check_time_;
   std::optional<TimePoint> first_refusal_time_;  ///< Since that check.
+  std::string session_identity_;                 ///< See `CoreEffects::get_own_identity`.
+  bool was_refused_ = false;                     ///< The last connection's set-up was denied.
   std::deque<UnresolvedCall> unresolved_calls_;  // The latest first.
   uint64_t call_count_ = 0;
 

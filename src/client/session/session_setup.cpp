@@ -16,6 +16,7 @@ using nfs::Status;
 constexpr const char* kImplementationDomain = "rangefs.invalid";
 constexpr Duration kSetupRetryDelay = 50ms;
 constexpr Duration kOtherStoreRetryDelay = 500ms;
+constexpr Duration kRefusalRetryDelay = 500ms;
 constexpr uint32_t kMaxOperationCount = 1024;
 constexpr uint32_t kMaxCachedReplySize = 32768;
 constexpr uint32_t kMaxCallbackSize = 16384;
@@ -237,16 +238,28 @@ void Session::retry_setup(Status status) {
     return;
   }
   if (is_ready()) return;
-  // A server on this host checks the credentials against the socket's owner. Only a new socket can
-  // succeed, once the process has its original user ID again.
-  const bool needs_new_socket = status == Status::kAccess && context_.effects.has_user_changed();
-  if (needs_new_socket && !is_lease_valid()) {
-    return listener_.handle_fatal_error(make_errno_error(
-        EACCES, "cannot reconnect: the effective user ID has changed since the client connected"));
+  if (status != Status::kAccess && status != Status::kWrongSec) {
+    setup_timer_ =
+        context_.timers.add_timer(context_.now + kSetupRetryDelay, [this] { start_setup(); });
+    return;
   }
-  setup_timer_ = context_.timers.add_timer(
-      context_.now + kSetupRetryDelay,
-      [this, needs_new_socket] { needs_new_socket ? drop_connection() : start_setup(); });
+  // A connection's rights are constant. A new one may have another certificate, address or user.
+  Duration delay = kSetupRetryDelay;
+  if (context_.effects.has_user_changed()) {
+    // A server on this host checks the credentials against the socket's owner, so the process needs
+    // its original user ID again.
+    if (!is_lease_valid()) {
+      return listener_.handle_fatal_error(make_errno_error(
+          EACCES,
+          "cannot reconnect: the effective user ID has changed since the client connected"));
+    }
+  } else if (std::exchange(was_refused_, true)) {
+    // Without its rights, the client must not use its delegations either.
+    lease_.expire(context_.now);
+    update_lease_state();
+    delay = kRefusalRetryDelay;
+  }
+  setup_timer_ = context_.timers.add_timer(context_.now + delay, [this] { drop_connection(); });
 }
 
 void Session::bind_connection() {
@@ -306,6 +319,7 @@ bool Session::adopt_client_id(const nfs::ExchangeIdResult& result) {
 
 bool Session::adopt_session(const nfs::CreateSessionResult& result) {
   session_id_ = result.session_id;
+  session_identity_ = context_.effects.get_own_identity();
   limits_ = result.fore_channel;
   limits_.max_requests = std::min(limits_.max_requests, kMaxSlotCount);
   phase_ = Phase::kBound;
@@ -368,6 +382,7 @@ std::shared_ptr<Request> Session::make_reclaim_completion() {
 
 void Session::enter_ready_state() {
   was_ever_ready_ = true;
+  was_refused_ = false;
   if (std::exchange(is_outage_reported_, false)) context_.report_event(EventType::kRecovered);
 }
 
