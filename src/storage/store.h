@@ -38,7 +38,8 @@ class Store : public RecoveryStore, public QuotaStore {
                                                    const CallRecord* call = nullptr) = 0;
 
   /// Returns kWouldBlock while the store is behind, or other writes are queued: see `queue_write`.
-  /// The file gets `times`, or the current time if that is null.
+  /// With `times`, it repeats a write that a crash has undone: the file gets those times, and no
+  /// quota refuses it again.
   virtual StoreResult<LogPosition> write_file(FileId file_id, uint64_t offset,
                                               std::string_view data,
                                               const CallRecord* call = nullptr,

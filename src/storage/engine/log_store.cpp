@@ -245,7 +245,9 @@ StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offse
   if (offset > kMaxFileSize - data.size()) return tl::make_unexpected(StoreError::kFileTooLarge);
   const auto fill =
       accounting_.plan_change(*file, BlockRange::cover_extent({offset, data.size()}), true);
-  RANGEFS_RETURN_IF_ERROR(state_.quotas.check_growth(*file, fill.changed_count * kBlockSize));
+  if (times == nullptr) {
+    RANGEFS_RETURN_IF_ERROR(state_.quotas.check_growth(*file, fill.changed_count * kBlockSize));
+  }
   if (lock.is_out_of_space()) return tl::make_unexpected(StoreError::kNoSpace);
   if (fills_hole || (fill.changed_count > 0 && space.refuses_growth())) {
     const bool may_fit_soon = has_awaited_erasures || space.awaits_erasures();
