@@ -32,6 +32,18 @@ void run_deferred_work(EventContext& context) {
   context.is_running_deferred_work = false;
 }
 
+/// A timer can wake thousands of requests, and lease time would stand still while they run.
+void pass_compounds_to_connections(EventContext& context) {
+  for (auto& compound : std::exchange(context.woken_compounds, {})) {
+    const std::shared_ptr<Connection> connection = compound->connection;
+    connection->run_task(context.server.make_store_callback(
+        [compound = std::move(compound), now = context.now](EventContext& later) {
+          later.now = now;
+          run_compound(later, compound);
+        }));
+  }
+}
+
 }  // namespace
 
 NfsServer::NfsServer(Store& store, NfsServerOptions options, TimePoint now)
@@ -99,18 +111,19 @@ void NfsServer::record_delayed_request(Connection& connection) {
 void NfsServer::record_handshake_backlog() { state_->has_handshake_backlog = true; }
 
 void NfsServer::advance_time(TimePoint now) {
-  const Duration gap = std::max(now - state_->last_tick_time, Duration{});
-  state_->last_tick_time += gap;
+  const Duration gap = std::max(now - state_->pauses.get_tick_time(), Duration{});
   // A client that the server refuses to answer is not silent.
   const Duration step = state_->may_reply() ? std::min(gap, kMaxTickGap) : Duration{};
   if (std::exchange(state_->has_handshake_backlog, false)) {
     state_->handshake_delay = state_->handshake_delay.load() + step;
   }
   state_->lease_time = state_->get_lease_time() + step;
+  state_->pauses.record_tick(now, step);
   state_->upgrade_count = 0;
   EventContext context{*state_, now};
   for (const auto& action : state_->timers.take_due_actions(state_->get_lease_time())) {
     action(context);
+    pass_compounds_to_connections(context);
     context.run_deferred_work();
   }
 }

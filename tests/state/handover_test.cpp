@@ -102,6 +102,28 @@ TEST_F(ResumeSessionTest, ADelayedRequestDoesNotReplaceALaterVerifier) {
   EXPECT_EQ(client_.get_reply(client_.send_without_sequence(args)).status, Status::kOk);
 }
 
+TEST_F(ResumeSessionTest, ADelayedRequestDoesNotAnswerALaterCreateSession) {
+  ResumeSessionArgs args = make_args();
+  client_.get_reply(client_.send_without_sequence(args));
+  const auto exchange = client_.get_reply(client_.send_without_sequence(args.exchange))
+                            .get_result<ExchangeIdResult>(Op::kExchangeId);
+  client_.get_reply(client_.send_without_sequence(args));
+  args.create.client_id = exchange.client_id;
+  args.create.sequence_id = exchange.sequence_id;
+  EXPECT_EQ(client_.get_reply(client_.send_without_sequence(args.create)).status,
+            Status::kSeqMisordered);
+}
+
+TEST_F(ResumeSessionTest, AServerThatMayNotReplyExecutesNothing) {
+  options.may_reply = [] { return false; };
+  restart_server();
+  client_.replace_connection();
+  client_.send_without_sequence(make_args(), PutRootFhArgs{},
+                                CreateArgs{.type = FileKind::kDirectory, .name = "added"});
+  EXPECT_FALSE(store->lookup_name(kRootFileId, "added"));
+  EXPECT_EQ(server->get_statistics().sessions, 0);
+}
+
 TEST_F(ResumeSessionTest, FailsLikeEachOfItsParts) {
   EXPECT_EQ(client_.call_server(make_args()).status, Status::kSequencePos);
   ResumeSessionArgs args = make_args();

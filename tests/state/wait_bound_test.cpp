@@ -151,6 +151,22 @@ TEST_F(WaitBoundTest, APauseOfTheServerDoesNotCountTowardTheBoundOfALateCall) {
   EXPECT_LE(now - start_time, kMaxWait + 1s);
 }
 
+TEST_F(WaitBoundTest, APauseBeforeTheRecallDoesNotCountTowardTheBoundOfACall) {
+  clerk_.call_server(ExtensionsArgs{});
+  const TimePoint start_time = now;
+  now += 3s;  // Without a tick.
+  Status status = Status::kDelay;
+  while (status == Status::kDelay && now < start_time + 3 * kLease) {
+    const auto age_ms = static_cast<uint32_t>((now - start_time) / 1ms);
+    const uint32_t xid =
+        clerk_.send_request(SetCallAgeArgs{age_ms}, PutFhArgs{first_.filehandle}, make_probe());
+    while (!clerk_.has_reply(xid)) advance_time(kStep);
+    status = clerk_.get_reply(xid).status;
+  }
+  EXPECT_EQ(status, Status::kOk);
+  EXPECT_LE(now - start_time, kMaxWait + 3s);
+}
+
 TEST_F(WaitBoundTest, ACallOfAnyAgeGetsTheAnswerOfAResponsiveHolder) {
   const uint32_t xid =
       clerk_.send_request(SetCallAgeArgs{UINT32_MAX}, PutFhArgs{first_.filehandle}, make_probe());

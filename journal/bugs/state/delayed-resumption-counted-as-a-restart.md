@@ -17,3 +17,7 @@ as for an idle group of a cluster. So the fault needs a delay across that; it wa
 | **RESUME_SESSION never replaces a client with another verifier** | Used. The library already continues with the separate calls after any error, which costs two round trips in that rare case. |
 
 An absent client's record has no verifier of the library, so the check does not cover it. The request would then have to reach a server that recovered a record made after the request's connection.
+
+By reading, no schedule does that. The library sends RESUME_SESSION only on a connection whose server has announced that it
+serves, and that instance closes all its connections when it ends. So the request reaches no later instance. If it reaches its own
+while the record is still absent, the client has not returned there under any verifier, and has no state under a later one.

@@ -276,10 +276,6 @@ LeaseTime get_call_deadline(const EventContext& context, const Recall& recall, L
   const auto recalled = std::ranges::find_if(
       recall.ranges, [&](const RecalledRange& entry) { return entry.range.contains(range); });
   const Duration margin = get_silence_margin(server);
-  // A retry reports its age in real time, which includes the pauses that lease time omits.
-  const Duration real_age = context.now - recalled->start_time;
-  const Duration lease_age = server.get_lease_time() - recalled->start_lease_time;
-  call_start_time += std::max(real_age - lease_age, Duration{});
   if (recalled->start_lease_time <= call_start_time + margin) return kNever;
   // Even a call that has used up its lease period gets the answer of a responsive holder.
   return std::max(call_start_time + server.options.lease, recalled->start_lease_time) + margin;

@@ -19,7 +19,7 @@ ServerState::ServerState(Store& store, NfsServerOptions options, EventHandlers h
       store_id(store.get_store_id()),
       write_verifier(generate_random<nfs::Verifier>()),
       lifetime(std::make_shared<ServerLifetime>()),
-      last_tick_time(now),
+      pauses(now),
       files(store),
       directory_caches(this->options.directory_cache_lease,
                        std::bit_cast<uint64_t>(write_verifier)),

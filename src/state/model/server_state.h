@@ -21,6 +21,7 @@
 #include "state/model/lease_recall_table.h"
 #include "state/model/lock_pace_table.h"
 #include "state/model/parent_restriction_table.h"
+#include "state/model/pause_history.h"
 #include "state/model/server_options.h"
 #include "state/model/statistics.h"
 
@@ -115,10 +116,10 @@ struct ServerState {
   /// With `options.has_server_wide_grace`, and in a restored store. Never becomes true after the
   /// start.
   std::atomic<bool> is_in_server_wide_grace = false;
-  TimePoint last_tick_time;
+  PauseHistory pauses;
   /// The part of `lease_time` in which new connections have waited for the server.
   std::atomic<Duration> handshake_delay{};
-  bool has_handshake_backlog = false;  ///< Since `last_tick_time`.
+  bool has_handshake_backlog = false;  ///< Since the last tick.
 
   alignas(64) std::atomic<uint32_t> next_callback_xid = 1;
   std::atomic<uint64_t> next_record_id = 1;

@@ -23,9 +23,21 @@ bool has_other_verifier(ServerState& server, const nfs::ExchangeIdArgs& args) {
          (differs(record->second.confirmed) || differs(record->second.fenced));
 }
 
+/// A delayed request may have taken the sequence ID of the client's own CREATE_SESSION. That must
+/// fail, and not return this session, whose first slot has a cached reply.
+void erase_cached_session(ServerState& server, nfs::ClientId client_id, uint32_t sequence_id) {
+  const std::scoped_lock lock{server.registry_mutex};
+  const auto client = server.clients.find(client_id);
+  if (client != server.clients.end() && client->second->create_sequence_id == sequence_id) {
+    client->second->cached_create_result.reset();
+  }
+}
+
 }  // namespace
 
 Status execute_operation(Compound& compound, const nfs::ResumeSessionArgs& args) {
+  // As with the separate calls, a server that may lack its lease or its rules gives no session.
+  if (!compound.get_server().may_reply()) return Status::kDelay;
   XdrWriter& reply = compound.reply;
   const size_t exchange_offset = reply.get_size();
   RANGEFS_RETURN_IF_ERROR(execute_operation(compound, args.exchange));
@@ -38,6 +50,7 @@ Status execute_operation(Compound& compound, const nfs::ResumeSessionArgs& args)
   const size_t create_offset = reply.get_size();
   RANGEFS_RETURN_IF_ERROR(execute_operation(compound, create));
   const auto session = read_result<nfs::CreateSessionResult>(compound, create_offset);
+  erase_cached_session(compound.get_server(), create.client_id, create.sequence_id);
 
   // The result of SEQUENCE comes first, where its status flags are set when the compound ends.
   const std::string setup_results{reply.get_bytes().substr(exchange_offset)};

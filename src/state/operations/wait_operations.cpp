@@ -18,8 +18,12 @@ Status execute_operation(Compound& compound, const nfs::ReportLocalWaitArgs& arg
 }
 
 Status execute_operation(Compound& compound, const nfs::SetCallAgeArgs& args) {
+  const ServerState& server = compound.get_server();
+  const TimePoint now = compound.context->now;
+  const Duration age = std::chrono::milliseconds{args.age_ms};
+  // The age is in real time, which includes the pauses that lease time omits.
   compound.call_start_time =
-      compound.get_server().get_lease_time() - std::chrono::milliseconds{args.age_ms};
+      server.get_lease_time() - (age - server.pauses.get_paused_duration(now - age, now));
   return Status::kOk;
 }
 

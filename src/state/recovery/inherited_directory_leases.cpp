@@ -31,8 +31,8 @@ void inherit_directory_leases(ServerState& server) {
     // The row does not list the leases that this instance will grant.
     server.raise_barrier(server.store.erase_row<LeasedDirectoriesRow>({}));
   }
-  if (!parts) server.entry_leases.inherit_leases(server.last_tick_time);
-  server.directory_caches.inherit_leases(server.last_tick_time, std::move(parts));
+  if (!parts) server.entry_leases.inherit_leases(server.pauses.get_tick_time());
+  server.directory_caches.inherit_leases(server.pauses.get_tick_time(), std::move(parts));
 }
 
 }  // namespace rangefs
