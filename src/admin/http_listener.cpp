@@ -7,6 +7,8 @@
 #include <cstring>
 #include <future>
 
+#include "base/thread_start.h"
+
 namespace rangefs {
 namespace {
 
@@ -35,11 +37,8 @@ class ThreadPerConnection : public httplib::TaskQueue {
       on_full_();
       tasks_.back().wait_for(kPollInterval);
     }
-    try {
-      tasks_.push_back(std::async(std::launch::async, task));
-    } catch (const std::system_error&) {
-      task();  // The process is at its thread limit.
-    }
+    std::future<void> started = try_start_task(task);
+    started.valid() ? tasks_.push_back(std::move(started)) : task();
   }
 
   void shutdown() override { tasks_.clear(); }

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/thread_start.h"
+
 namespace rangefs {
 namespace {
 
@@ -164,9 +166,11 @@ void DrainExchange::update_requests() {
     }
   }
   for (const std::string& name : used_groups) {
-    if (peer_threads_.contains(name)) continue;
-    peer_threads_[name] = std::jthread{
-        [this, name](const std::stop_token& stop_token) { run_peer(stop_token, name); }};
+    std::jthread& thread = peer_threads_[name];
+    if (thread.joinable()) continue;
+    // If it cannot start, the next update tries again.
+    thread = try_start_thread(
+        [this, name](const std::stop_token& stop_token) { run_peer(stop_token, name); });
   }
   ++update_count_;
   work_condition_.notify_all();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/thread_start.h"
 #include "replication/transport/group_config.h"
 
 namespace rangefs {
@@ -38,8 +39,8 @@ std::vector<std::string> ReferralAddresses::list_addresses(bool includes_host_na
   std::chrono::seconds wait{};
   if (!pending_resolutions_.valid() && BootClock::now() >= retry_time_ &&
       !std::ranges::all_of(configured_, is_resolved)) {
-    pending_resolutions_ = std::async(std::launch::async, &ReferralAddresses::resolve_missing_names,
-                                      this, resolutions_);
+    pending_resolutions_ =
+        try_start_task([this, known = resolutions_] { return resolve_missing_names(known); });
     retry_time_ = BootClock::now() + kRetryInterval;
     wait = kResolutionWait;
   }

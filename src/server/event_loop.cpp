@@ -1,6 +1,7 @@
 #include "server/event_loop.h"
 
 #include "base/scheduling.h"
+#include "base/thread_start.h"
 
 namespace rangefs {
 namespace {
@@ -18,8 +19,9 @@ constexpr auto kMaxWriteDelay = 8ms;
 
 }  // namespace
 
-void EventLoop::start(Group loops, size_t index) {
-  thread_ = std::thread(&EventLoop::run_loop, this, loops, index);
+bool EventLoop::start(Group loops, size_t index) {
+  thread_ = try_start_thread(&EventLoop::run_loop, this, loops, index);
+  return thread_.joinable();
 }
 
 void EventLoop::stop() {

@@ -16,8 +16,9 @@ class EventLoop {
   explicit EventLoop(std::unique_ptr<ConnectionSet> connections)
       : connections_(std::move(connections)) {}
 
-  /// This loop is `loops[index]`. No loop may be destroyed before all have stopped.
-  void start(Group loops, size_t index);
+  /// This loop is `loops[index]`. No loop may be destroyed before all have stopped. Returns false
+  /// if its thread cannot start.
+  [[nodiscard]] bool start(Group loops, size_t index);
   void stop();
 
   [[nodiscard]] ConnectionSet& get_connections() const { return *connections_; }
@@ -38,7 +39,7 @@ class EventLoop {
   std::atomic<bool> is_stopping_ = false;
   std::atomic<size_t> other_index_ = 0;  ///< Of the loop to examine next, modulo their count.
   size_t backlog_index_ = 0;             ///< The same for `write_for_other_loop`.
-  std::thread thread_;
+  std::jthread thread_;
   /// When this loop last made progress, or another loop found nothing to do for it.
   alignas(64) std::atomic<TimePoint> progress_time_;
   std::atomic<TimePoint> iteration_end_time_;

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/thread_start.h"
 #include "server/event_loop.h"
 #include "state/model/timer_queue.h"
 
@@ -56,22 +57,28 @@ NetResult<void> Transport::start_loops() {
     }
     loops_.push_back(std::make_unique<EventLoop>(std::move(*connections)));
   }
-  for (size_t index = 0; index < loops_.size(); ++index) loops_[index]->start(loops_, index);
-  start_acceptor();
-  return {};
+  for (size_t index = 0; index < loops_.size(); ++index) {
+    if (!loops_[index]->start(loops_, index)) {
+      return make_system_error(EAGAIN, "cannot start the thread of an event loop");
+    }
+  }
+  return start_acceptor();
 }
 
-void Transport::start_acceptor() {
+NetResult<void> Transport::start_acceptor() {
   eventfd_t count = 0;
   eventfd_read(acceptor_wakeup_.get(), &count);
-  acceptor_ = std::jthread([this](const std::stop_token& stop_token) { run_acceptor(stop_token); });
+  acceptor_ =
+      try_start_thread([this](const std::stop_token& stop_token) { run_acceptor(stop_token); });
+  if (!acceptor_.joinable()) return make_system_error(EAGAIN, "cannot start the accepting thread");
+  return {};
 }
 
 NetResult<void> Transport::promote(RecordHandler& handler) {
   acceptor_ = {};
-  return open_listeners(/*includes_unix_sockets=*/true).map([&] {
+  return open_listeners(/*includes_unix_sockets=*/true).and_then([&] {
     context_.set_handler(handler);
-    start_acceptor();
+    return start_acceptor();
   });
 }
 

@@ -43,7 +43,7 @@ class Transport {
 
   NetResult<void> open_listeners(bool includes_unix_sockets);
   NetResult<void> start_loops();
-  void start_acceptor();
+  NetResult<void> start_acceptor();
   void run_acceptor(const std::stop_token& stop_token);
   [[nodiscard]] bool has_handshake_backlog() const;
   void check_loops(size_t tick_count, TimePoint now);

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/scheduling.h"
+#include "base/thread_start.h"
 
 namespace rangefs {
 
@@ -73,8 +74,12 @@ void TaskQueue::queue_task(std::function<void()> task) {
 
 void TaskQueue::add_thread() {
   if (threads_.size() == max_thread_count_) return;
+  const auto run = [this] { run_thread(); };
+  // At a limit of threads, the tasks share those that exist.
+  std::jthread thread = threads_.empty() ? std::jthread{run} : try_start_thread(run);
+  if (!thread.joinable()) return;
   ++idle_thread_count_;
-  threads_.emplace_back([this] { run_thread(); });
+  threads_.push_back(std::move(thread));
   pthread_setname_np(threads_.back().native_handle(), thread_name_);
 }
 

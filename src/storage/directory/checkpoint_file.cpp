@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "base/thread_start.h"
 #include "storage/format.h"
 
 namespace rangefs {
@@ -150,9 +151,9 @@ IoResult<> CheckpointFile::read_records(Disk::RecordVisitor visitor) {
   // The next record is read and verified while `visitor` decodes this one.
   std::string next_bytes;
   const auto start_read = [&](Tail tail) {
-    return std::async(
-        file_size >= kMinReadAheadFileSize ? std::launch::async : std::launch::deferred,
-        [&, tail] { return read_record(tail, file_size, next_bytes); });
+    const auto read = [&, tail] { return read_record(tail, file_size, next_bytes); };
+    return file_size >= kMinReadAheadFileSize ? start_or_defer_task(read)
+                                              : std::async(std::launch::deferred, read);
   };
   tail_ = {};
   for (auto pending_read = start_read(tail_);;) {
@@ -245,7 +246,7 @@ IoResult<> CheckpointFile::commit_staged_records() {
   if (std::exchange(tail_, staged_tail_).offset < kMinBackgroundShrinkSize) {
     shrink_file();
   } else {
-    shrinking_thread_ = std::jthread{std::move(shrink_file)};
+    shrinking_thread_ = try_start_thread(std::move(shrink_file));  // Or the close frees it at once.
   }
   return {};
 }
