@@ -332,10 +332,14 @@ void LookupHandler::reply_rename_entry(fuse_req_t request, Inode& directory,
     last_lookups_.record_lookup(thread.thread_id, *parent, name, found.node);
     reply_entry(request, parent->node_id, name, found);
   };
+  const std::shared_ptr<Inode> source_directory = source.directory.lock();
+  if (!source_directory) return reply(false);
+  const EntryName entry_name{directory.inode_number, inodes_.get_name(directory), name};
+  const EntryName source_name{source_directory->inode_number, inodes_.get_name(*source_directory),
+                              source.name};
   const auto check_source = [=, this](bool is_target) {
-    const std::shared_ptr<Inode> source_directory = source.directory.lock();
     const client::Attributes& attributes = found.node.attributes;
-    if (!is_target || !source_directory || attributes.link_count == 1 ||
+    if (!is_target || attributes.link_count == 1 ||
         attributes.type == client::FileType::kDirectory) {
       return reply(is_target);
     }
@@ -347,9 +351,7 @@ void LookupHandler::reply_rename_entry(fuse_req_t request, Inode& directory,
   client_.call_after(kLinkInspectionTimeout, [reply] { reply(false); });
   scheduler_.submit_task(
       get_memory_queue_id(thread.process_id),
-      [=, number = directory.inode_number] {
-        return is_rename_target(thread.thread_id, number, name);
-      },
+      [=] { return is_rename_target(thread.thread_id, entry_name, source_name); },
       [=, this](bool is_target) { client_.call_after({}, [=] { check_source(is_target); }); });
 }
 

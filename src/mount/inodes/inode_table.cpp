@@ -156,6 +156,11 @@ void InodeTable::clear_location(fuse_ino_t parent, const std::string& name) {
   directory_by_location_.erase(std::pair{parent, name});
 }
 
+std::string InodeTable::get_name(const Inode& directory) {
+  const std::lock_guard lock(mutex_);
+  return directory.location.second;
+}
+
 std::shared_ptr<Inode> InodeTable::find_directory(fuse_ino_t parent, const std::string& name) {
   const std::lock_guard lock(mutex_);
   const auto entry = directory_by_location_.find(std::pair{parent, name});

@@ -45,6 +45,8 @@ class InodeTable {
   void set_location(Inode& directory, fuse_ino_t parent, std::string_view name);
   /// For a LOOKUP that has found no directory.
   void clear_location(fuse_ino_t parent, const std::string& name);
+  /// Empty for the root.
+  [[nodiscard]] std::string get_name(const Inode& directory);
   /// Null if the kernel has no directory there.
   [[nodiscard]] std::shared_ptr<Inode> find_directory(fuse_ino_t parent, const std::string& name);
   /// The kernel moves its entry to another parent only if it can lock the previous one without

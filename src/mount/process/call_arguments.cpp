@@ -132,19 +132,30 @@ bool is_link_source(pid_t thread_id, ino_t directory_number, const std::string& 
              .value_or(directory_number) != directory_number;
 }
 
-bool is_rename_target(pid_t thread_id, ino_t directory_number, const std::string& name) {
+bool is_rename_target(pid_t thread_id, const EntryName& entry, const EntryName& previous) {
   if (!is_renaming(thread_id)) return false;
   const SystemCall call = read_system_call(thread_id);
   const std::vector<size_t> indexes = list_changed_path_indexes(call);
   if (indexes.size() != 2) return false;
-  const auto is_entry = [&](size_t index) {
-    std::filesystem::path path = read_path(thread_id, call.arguments[index]);
-    if (!path.has_filename()) path = path.parent_path();
-    return path.filename() == name &&
-           find_parent_number(thread_id, call, index, /*has_descriptor=*/indexes[0] == 1, path) ==
-               directory_number;
+  const auto read_entry_path = [&](size_t index) {
+    const std::filesystem::path path = read_path(thread_id, call.arguments[index]);
+    return path.has_filename() ? path : path.parent_path();
   };
-  return is_entry(indexes[1]) && !is_entry(indexes[0]);
+  const std::filesystem::path source = read_entry_path(indexes[0]);
+  const std::filesystem::path target = read_entry_path(indexes[1]);
+  if (source.filename() != previous.name || target.filename() != entry.name) return false;
+  if (entry.name != previous.name) return true;
+  // The call has looked such a parent up, so `previous` is not from an earlier call.
+  const auto names_parent = [](const std::filesystem::path& path, const EntryName& child) {
+    return !child.directory_name.empty() && path.parent_path().filename() == child.directory_name;
+  };
+  if (names_parent(source, previous) || names_parent(target, entry)) return true;
+  const auto has_parent = [&](size_t index, const std::filesystem::path& path,
+                              const EntryName& child) {
+    return find_parent_number(thread_id, call, index, /*has_descriptor=*/indexes[0] == 1, path) ==
+           child.directory_number;
+  };
+  return has_parent(indexes[1], target, entry) && has_parent(indexes[0], source, previous);
 }
 
 }  // namespace rangefs::mount

@@ -23,9 +23,17 @@ namespace rangefs::mount {
 /// The thread is in a link call. Whether its new name differs from `name` in the directory with
 /// `directory_number`. Accesses the process's memory, and can wait for requests to this mount.
 [[nodiscard]] bool is_link_source(pid_t thread_id, ino_t directory_number, const std::string& name);
-/// Whether the thread is in a rename call whose target, but not its source, is `name` in the
-/// directory with `directory_number`. Has the same costs.
-[[nodiscard]] bool is_rename_target(pid_t thread_id, ino_t directory_number,
-                                    const std::string& name);
+
+/// A name that a LOOKUP has resolved.
+struct EntryName {
+  ino_t directory_number = 0;
+  std::string directory_name;  ///< Empty for the mount's root.
+  std::string name;
+};
+/// For a thread whose pending LOOKUP of `entry` has followed one of another entry, `previous`.
+/// Whether they are the target and the source of one rename call. Has the costs of
+/// `is_link_source`.
+[[nodiscard]] bool is_rename_target(pid_t thread_id, const EntryName& entry,
+                                    const EntryName& previous);
 
 }  // namespace rangefs::mount
