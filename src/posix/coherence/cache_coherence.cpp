@@ -121,7 +121,9 @@ bool CacheCoherence::refresh_file(Inode& inode, const Completion& barrier_waiter
     // A slow update is not merged with another one.
     mark_update_slow(running);
     lock.lock();
-    if (!running->is_finished) running->stale_waiters.push_back({size_waiter});
+    const Waiter waiter{size_waiter};
+    if (!running->is_finished && is_stale_for(*running, waiter))
+      running->stale_waiters.push_back(waiter);
     return true;
   }
   start_barrier(inode, barrier_waiter);
