@@ -49,6 +49,12 @@ class NfsServer {
   void handle_disconnect(const std::shared_ptr<Connection>& connection);
   /// Advances lease time and runs the timers. Calls must not overlap.
   void advance_time(TimePoint now);
+  /// A request is arriving on `connection`, or the transport delays it for lack of memory. Its
+  /// client is then not silent.
+  void record_delayed_request(Connection& connection);
+  /// New connections wait for the server. Call it before `advance_time`, whose interval then does
+  /// not count as the silence of a client without a connection.
+  void record_handshake_backlog();
 
   /// Replaces the locations of the referrals. The directories on their paths, and on the
   /// `local_paths` of this server's volumes, cannot be renamed. `lost_paths` are those of other
@@ -61,6 +67,7 @@ class NfsServer {
   void set_volume_parents(const std::optional<VolumeParents>& parents);
   /// A lookup that would give the filehandle of one of these directories gets NFS4ERR_DELAY.
   void set_withheld_paths(std::set<std::string> paths);
+  void set_abandoned_volumes(AbandonedVolumes volumes);
   /// The changes that wait until the groups below them enforce them. One leaves the list only when
   /// the store has it, or when it will not be made.
   [[nodiscard]] std::vector<ParentRestriction> list_parent_restrictions();
@@ -106,15 +113,26 @@ class NfsServer {
   [[nodiscard]] FenceList get_own_fences() const;
   /// `applied_versions` has the version of this group's fences that each peer group has stored.
   void confirm_fences(std::span<const uint64_t> applied_versions);
-  /// Replaces the fences that `group` owns. `fence_ids` is sorted.
-  void import_fences(const std::string& group, std::span<const uint64_t> fence_ids);
+  /// Adds the fences that `group` owns. `fence_ids` is sorted, and `applied_version` is the version
+  /// of this group's fences that `group` had stored when it made that list. A fence that the list
+  /// lacks ends only once `applied_version` proves that the list is newer than that fence.
+  void import_fences(const std::string& group, std::span<const uint64_t> fence_ids,
+                     uint64_t applied_version);
+
+  // The Linux clients from before a restore; see state/linux_compat/former_hosts.h.
+  /// While true, the grace period does not end in a cluster.
+  [[nodiscard]] bool needs_former_hosts() const;
+  /// `fence_ids` has every host that may have used this group.
+  void set_former_hosts(std::span<const uint64_t> fence_ids);
+  /// For the fences that this group owned before the restore.
+  void restore_fences(std::span<const uint64_t> fence_ids);
 
   // The drains of Linux clients; see state/linux_compat/host_drains.h and peer_drains.h.
   /// Call before the first request. `on_work` runs, under a mutex of the server, for each new
   /// request and each new host. With `registers_hosts`, a new host waits for `confirm_hosts`.
   void set_peer_work_handler(std::function<void()> on_work, bool registers_hosts);
   [[nodiscard]] bool has_unregistered_hosts() const;
-  /// The sorted fence IDs of all hosts that may have a session.
+  /// The sorted fence IDs and boot IDs of all hosts that may have a session.
   [[nodiscard]] std::vector<uint64_t> list_hosts() const;
   /// Call once the root group has `fence_ids`, a result of `list_hosts`.
   void confirm_hosts(std::span<const uint64_t> fence_ids);

@@ -122,6 +122,8 @@ class Session {
   /// Runs `action` once the lease is valid, or the session is aborted; at once if it is now.
   void call_when_lease_valid(std::function<void()> action);
   [[nodiscard]] const Lease& get_lease() const { return lease_; }
+  /// See Lease.
+  void record_pause(TimePoint now, Duration duration) { lease_.record_pause(now, duration); }
 
   /// Destroys the session and the client ID once no request is pending, then calls `on_done`.
   void destroy_when_idle(std::function<void()> on_done);
@@ -207,6 +209,8 @@ class Session {
   [[nodiscard]] bool may_send(Priority priority) const;
   void send_request(std::shared_ptr<Request> request);
   void retransmit_call(Slot& slot);
+  /// For a new connection. A renewal and all other calls precede the writes.
+  void retransmit_calls();
   void handle_slot_reply(uint32_t slot_index, nfs::Status status, Reply& reply);
   void handle_sequence_error(uint32_t slot_index, nfs::Status status);
   std::shared_ptr<Request> release_slot(uint32_t slot_index);

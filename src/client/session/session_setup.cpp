@@ -71,6 +71,7 @@ class Session::Negotiation : public Request {
     return true;
   }
   void handle_reply(Reply& reply) override {
+    session_.features_ = 0;
     if (nfs::ExtensionsResult result; reply.take_result(result)) {
       if (!nfs::has_extensions(result.features)) {
         return session_.listener_.handle_fatal_error(make_errno_error(
@@ -101,7 +102,10 @@ class Session::Negotiation : public Request {
     session_.decode_call_queries(reply, query_count_);
     session_.start_recovery();
   }
-  void handle_failure(const Error& /*error*/) override { session_.start_recovery(); }
+  void handle_failure(const Error& /*error*/) override {
+    session_.features_ = 0;
+    session_.start_recovery();
+  }
 
  private:
   Session& session_;
@@ -168,7 +172,10 @@ void Session::send_setup_call(const Args& args, void (Session::*handler)(Reply&)
 
 void Session::handle_setup_reply(Status status, Reply& reply) {
   const auto handler = std::exchange(setup_handler_, nullptr);
-  if (reply.get_reader().get_remaining().empty()) return retry_setup(status);
+  if (reply.get_reader().get_remaining().empty()) {
+    // The separate calls may succeed where the RPC layer has refused RESUME_SESSION.
+    return handler == &Session::handle_resume_reply ? start_setup() : retry_setup(status);
+  }
   (this->*handler)(reply);
 }
 
@@ -257,9 +264,7 @@ void Session::handle_bind_reply(Reply& reply) {
   }
   if (phase_ == Phase::kBound) return;
   phase_ = Phase::kBound;
-  for (Slot& slot : slots_) {
-    if (slot.request) retransmit_call(slot);
-  }
+  retransmit_calls();
   if (!needs_reclaim_) enter_ready_state();
 }
 
@@ -275,6 +280,10 @@ void Session::refuse_other_store() {
 }
 
 bool Session::adopt_client_id(const nfs::ExchangeIdResult& result) {
+  if (!context_.effects.is_expected_store(result.server_scope)) {
+    refuse_other_store();
+    return false;
+  }
   if (epoch_ != 0 && result.server_scope != server_scope_) {
     // The scope of a rangefs server is its store ID. The root group's referrals name the others'.
     if (is_server_rangefs_ && context_.options.group_index == 0) {
@@ -308,7 +317,8 @@ bool Session::adopt_session(const nfs::CreateSessionResult& result) {
   ++epoch_;
   // A timer of the previous recovery may have queued a RECLAIM_COMPLETE since its session ended.
   queue_.erase_requests(Priority::kRecovery);
-  features_ = 0;
+  // Until the negotiation ends, new calls expect the features that the server had.
+  if (!is_server_rangefs_) features_ = 0;
   is_epoch_current_ = false;
   server_clock_ = {};
   listener_.erase_server_state();

@@ -116,6 +116,9 @@ struct ServerState {
   /// start.
   std::atomic<bool> is_in_server_wide_grace = false;
   TimePoint last_tick_time;
+  /// The part of `lease_time` in which new connections have waited for the server.
+  std::atomic<Duration> handshake_delay{};
+  bool has_handshake_backlog = false;  ///< Since `last_tick_time`.
 
   alignas(64) std::atomic<uint32_t> next_callback_xid = 1;
   std::atomic<uint64_t> next_record_id = 1;
@@ -155,6 +158,8 @@ struct ServerState {
   absl::btree_set<FileId> referral_ancestor_ids;
   std::set<std::string> withheld_paths;  ///< See `NfsServer::set_withheld_paths`.
   std::atomic<bool> has_withheld_paths = false;
+  AbandonedVolumes abandoned_volumes;
+  std::atomic<bool> has_abandoned_volumes = false;
 
   std::mutex wait_graph_mutex;  ///< Taken with no other mutex held.
   WaitGraph wait_graph;

@@ -151,6 +151,41 @@ struct KernelHostRow {
   bool is_overdue = false;  ///< See state/linux_compat/host_drains.h.
 };
 
+/// The boot ID of a KernelHostRow; see state/linux_compat/fences.h. The key is that row's.
+struct KernelBootRow {
+  static constexpr MetadataTable kTable{88};
+
+  uint64_t boot_id = 0;
+};
+
+/// The latest client ID of the mount that a KernelClientRow stands for. The key is that row's.
+struct KernelMountRow {
+  static constexpr MetadataTable kTable{89};
+
+  uint64_t client_id = 0;
+};
+
+/// A fence of a host that a restored group knows only by an ID, which is the key. See
+/// state/linux_compat/former_hosts.h.
+struct FormerHostFenceRow {
+  static constexpr MetadataTable kTable{90};
+};
+
+/// A replica group that has listed its kernel clients to the root group; see
+/// cluster/host_registry.h. The key is a hash of `group`.
+struct HostListRow {
+  static constexpr MetadataTable kTable{91};
+
+  std::string group;
+  bool is_complete = false;  ///< The children include every host of the group's first list.
+};
+
+/// The key is that of the HostListRow, and the host's ID.
+struct ListedHostRow {
+  using Parent = HostListRow;
+  static constexpr MetadataTable kTable = Parent::kTable;
+};
+
 /// A kernel client that has had a PendingChangeRow. The key is that of its ClientRow.
 struct ChangingClientRow {
   static constexpr MetadataTable kTable{42};
@@ -313,6 +348,40 @@ struct RetentionClockRow {
   int64_t served_seconds = 0;
 };
 
+/// A FileSecurity as a field of a row.
+struct StoredSecurity : FileSecurity {
+  static void code_fields(XdrWriter& writer, const StoredSecurity& security) {
+    const auto entries = security.acl.get_entries();
+    writer(security.mode, security.uid, security.gid,
+           std::vector<AclEntry>{entries.begin(), entries.end()});
+  }
+  static void code_fields(XdrReader& reader, StoredSecurity& security) {
+    reader(security.mode, security.uid, security.gid);
+    const Acl::Result acl = Acl::create(reader.read_value<std::vector<AclEntry>>());
+    if (!acl) return reader.fail();
+    security.acl = *acl;
+  }
+};
+
+/// The directory from which files were deleted, as it was then. The key is a hash of the fields.
+struct DeletionPathRow {
+  static constexpr MetadataTable kTable{100};
+
+  LogPosition snapshot_position = 0;         ///< Of the newest named snapshot at that time.
+  std::string text;                          ///< Empty for the root.
+  std::vector<StoredSecurity> restrictions;  ///< Of its directories that not everyone could search.
+};
+
+/// A file that a named snapshot has, as it was when it lost its last name. The key is the file ID.
+struct DeletedFileRow {
+  static constexpr MetadataTable kTable{101};
+
+  LogPosition snapshot_position = 0;  ///< As in its DeletionPathRow.
+  uint64_t path_id = 0;
+  std::string name;
+  StoredSecurity security;
+};
+
 // Only a store that version 0.3.0 served has the next three. See state/recovery/wildcard_records.h.
 
 /// The key is a record ID.
@@ -342,10 +411,11 @@ struct UndelegatedFileRow {
 using RecordRows =
     std::tuple<CallRecord, ClientRow, ClientFileRow, GraceRow, RestoreMarkRow, LastPathRow,
                StalePageRow, KernelClientRow, LockUsersRecordedRow, ImportedFenceRow, KernelHostRow,
+               KernelBootRow, KernelMountRow, FormerHostFenceRow, HostListRow, ListedHostRow,
                DowngradeRow, ChangingClientRow, PendingChangeRow, AuditEventRow, WitnessRow,
                VisitorRow, ReservedFileRow, SparseFileRow, AllocationChunkRow, UncountedFilesRow,
                TreeQuotaRow, UserQuotaRow, SnapshotScheduleRow, WildcardRow, CoveredFileRow,
-               UndelegatedFileRow, LeasedDirectoriesRow, SnapshotRetentionRow, RetentionClockRow,
-               PeerVolumeRow>;
+               DeletionPathRow, DeletedFileRow, UndelegatedFileRow, LeasedDirectoriesRow,
+               SnapshotRetentionRow, RetentionClockRow, PeerVolumeRow>;
 
 }  // namespace rangefs
