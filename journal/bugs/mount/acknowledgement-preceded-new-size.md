@@ -1,0 +1,14 @@
+# A change was acknowledged before the kernel had its size (62.11)
+
+**Found by:** An independent model tester of the core. Beside a local `fallocate`, over half of the unlocked copies of a record that another client had just appended returned 0 bytes.
+
+**Cause:** An update that a local call defers or can undo left its round at once, so that [two truncating mounts](stale-size-during-truncation.md) would not wait for each other.
+
+**Fix:** It stays in the round while a writer waits. It leaves early only if a local call that changes the size or data has waited for 50 ms plus two refreshes, because that can be such a cycle.
+The first version still lost 2 of 300 copies in about one run of eight, which led to the second cause of [62.4](copy-under-lock-missed-append.md). Then 48 runs passed.
+
+**Rejected:** The server could find the cycle exactly, and release one of the two calls. But it cannot tell whether the other mount has dropped its pages by then.
+
+**Tests:** `core/size_is_stale_beside_local_change`, also with `--chmod`.
+
+**Cost:** Two mounts, one of them 10 ms away, made 142 truncations of one file in 4 s instead of 333 (one run each, on a busy host).
