@@ -2,7 +2,7 @@
 
 **Found by:** An independent model tester of the core. Beside a local `fallocate`, over half of the unlocked copies of a record that another client had just appended returned 0 bytes.
 
-**Cause:** An update that a local call defers or can undo left its round at once, so that [two truncating mounts](stale-size-during-truncation.md) would not wait for each other.
+**Cause:** An update that a local call defers or can undo left its round at once, so that [two truncating mounts](mount-lock-during-a-resize.md) would not wait for each other.
 
 **Fix:** It stays in the round while a writer waits. It leaves early only if a local call that changes the size or data has waited for 50 ms plus two refreshes, because that can be such a cycle.
 The first version still lost 2 of 300 copies in about one run of eight, which led to the second cause of [62.4](copy-under-lock-missed-append.md). Then 48 runs passed.
