@@ -130,7 +130,10 @@ tl::expected<void, std::string> run_mount(MountOptions options,
   };
   options.client.on_process_revoked = [&mounted](uint32_t process_id) {
     if (RequestDispatcher* current = mounted) {
-      current->services.fence.revoke_process(static_cast<pid_t>(process_id));
+      for (const client::RequestId request_id :
+           current->services.fence.revoke_process(static_cast<pid_t>(process_id))) {
+        current->services.client.cancel(request_id);
+      }
     }
   };
   options.client.on_files_changed = [&mounted](uint32_t group_index) {
@@ -198,7 +201,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
                            pollfd{loop.get_stop_descriptor(), POLLIN, 0}, pollfd{}};
     while (descriptors[0].revents == 0 && descriptors[1].revents == 0) {
       descriptors[2] = suspend_monitor.process_messages();
-      poll(descriptors.data(), descriptors.size(), -1);
+      poll(descriptors.data(), descriptors.size(), suspend_monitor.get_poll_timeout_ms());
     }
     if (signalfd_siginfo received{};
         (descriptors[0].revents & POLLIN) != 0 &&

@@ -27,9 +27,11 @@ void RecordPublisher::report_fence(bool is_fenced, const std::set<ino_t>& inode_
   lock.unlock();
   if (!state_) return;
   state_->write_lost_files(inode_numbers);
-  if (!is_fenced) return spdlog::info("the mount is no longer fenced");
+  if (!is_fenced && inode_numbers.empty()) return spdlog::info("the mount is no longer fenced");
   for (const std::string& cause : list_fence_causes(state_->get_record(), predecessors)) {
-    spdlog::error("every change and open for writing fails with EIO, because {}", cause);
+    spdlog::error("every {} fails with EIO, because {}",
+                  is_fenced ? "change and open for writing" : "lock and store into a mapping",
+                  cause);
   }
 }
 

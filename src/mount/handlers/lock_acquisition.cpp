@@ -3,8 +3,10 @@
 namespace rangefs::mount {
 namespace {
 
-/// A signal ends only a revalidation of this age, so that a timer's signals do not starve the call.
+/// A signal ends only a step of this age plus these round trips. Otherwise an interval timer could
+/// restart a call for ever, although nothing conflicts with it.
 constexpr Duration kMinInterruptibleAge = std::chrono::milliseconds{100};
+constexpr int kUninterruptibleRoundTripCount = 4;
 /// A lock that waits for another group's outage is kept this long, which covers a failover.
 constexpr Duration kMaxOutageHoldTime = std::chrono::seconds{2};
 
@@ -55,10 +57,10 @@ void LockAcquisition::lock_new_ranges(size_t index) {
 
 void LockAcquisition::send_request(const client::LockRequest& lock, StatusCallback next) {
   if (call_.pending->is_cancelled()) return next(EBADF);
+  const auto file_handle = reinterpret_cast<uint64_t>(&call_.handle);
+  if (!services_.fence.record_lock_request(file_handle, call_.file, lock.owner)) return next(EIO);
   const auto ticket =
       services_.interrupts.watch_request(call_.request, InterruptPolicy::kCancelOnSignal);
-  const auto file_handle = reinterpret_cast<uint64_t>(&call_.handle);
-  services_.fence.record_lock_request(file_handle, call_.file, lock.owner);
   const client::RequestId request_id =
       call_.file.lock_async(lock, [=, this, self = shared_from_this(), next = std::move(next)](
                                       const client::Result<client::Grantor>& result) {
@@ -75,9 +77,19 @@ void LockAcquisition::send_request(const client::LockRequest& lock, StatusCallba
         }
         next(call_.pending->is_cancelled() ? EBADF : 0);
       });
-  services_.interrupts.set_request_id(ticket, request_id);
+  set_interrupt_action(ticket,
+                       [&client = services_.client, request_id] { client.cancel(request_id); });
   call_.pending->set_request_id(request_id);
   if (call_.pending->is_cancelled()) services_.client.cancel(request_id);
+}
+
+void LockAcquisition::set_interrupt_action(InterruptMonitor::Ticket ticket,
+                                           std::function<void()> action) {
+  const TimePoint earliest_time =
+      BootClock::now() + kMinInterruptibleAge + kUninterruptibleRoundTripCount * call_.round_trip;
+  services_.interrupts.set_cancel_action(ticket, [earliest_time, action = std::move(action)] {
+    if (BootClock::now() >= earliest_time) action();
+  });
 }
 
 void LockAcquisition::revalidate_files() {
@@ -119,9 +131,7 @@ void LockAcquisition::revalidate_files() {
     if (error_number == 0 && !is_downgrade) return conclude(0);
     client.call_after({}, [=] { conclude(error_number); });
   };
-  services_.interrupts.set_cancel_action(ticket, [finish, start_time = BootClock::now()] {
-    if (BootClock::now() - start_time >= kMinInterruptibleAge) finish(EINTR);
-  });
+  set_interrupt_action(ticket, [finish] { finish(EINTR); });
   services_.coherence.revalidate_files(grant, [=, &client = services_.client](int error_number) {
     error_number == 0 ? confirm_grant(client, file, finish) : finish(error_number);
   });
@@ -180,7 +190,7 @@ void LockAcquisition::reply_grant() {
 }
 
 void LockAcquisition::reply_failure(int error_number) {
-  if (call_.pending->is_cancelled()) error_number = EBADF;
+  if (call_.pending->is_cancelled()) error_number = call_.pending->is_revoked() ? EIO : EBADF;
   const auto reply =
       std::make_shared<CompletionGroup>([request = call_.request, error_number](int /*result*/) {
         fuse_reply_err(request, error_number);

@@ -30,6 +30,7 @@ class LockAcquisition : public std::enable_shared_from_this<LockAcquisition> {
     client::File file;  ///< The open through which to lock.
     client::LockRequest lock;
     std::shared_ptr<PosixLockTable::Request> pending;
+    Duration round_trip;  ///< To the file's group.
   };
 
   LockAcquisition(const Services& services, Call call)
@@ -44,6 +45,7 @@ class LockAcquisition : public std::enable_shared_from_this<LockAcquisition> {
   void lock_new_ranges(size_t index);
   /// Calls `next` with 0 or an errno.
   void send_request(const client::LockRequest& lock, StatusCallback next);
+  void set_interrupt_action(InterruptMonitor::Ticket ticket, std::function<void()> action);
   void revalidate_files();
   /// Other clients must not wait for a group that only this process uses. So the call gives back
   /// what it has locked, and starts over after the revalidation. Both need the request loop.

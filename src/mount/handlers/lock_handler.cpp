@@ -7,6 +7,7 @@
 
 #include <sys/file.h>
 
+#include "base/snapshot_directory.h"
 #include "mount/handlers/lock_acquisition.h"
 #include "mount/process/call_arguments.h"
 #include "mount/process/thread_status.h"
@@ -58,16 +59,31 @@ struct flock make_flock(const client::ConflictingLock& conflict) {
 
 }  // namespace
 
+off_t LockHandler::record_wal_request(Inode& inode, const OpenHandle& handle,
+                                      const struct flock& lock) {
+  // Nobody writes an index in a snapshot, so any number of mounts can use it.
+  if ((handle.file.get_node().attributes.file_id & kSnapshotFileIdFlag) != 0) return 0;
+  return wal_indexes_.record_lock_request(inode, lock);
+}
+
 void LockHandler::test_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info,
                             struct flock* lock) {
-  const off_t wal_shift = wal_indexes_.record_lock_request(inodes_.get_inode(node_id), *lock);
+  const off_t wal_shift =
+      record_wal_request(inodes_.get_inode(node_id), files_.get_handle(info), *lock);
   lock->l_start += wal_shift;
   const client::File file = files_.get_handle(info).file;
-  const auto reply = [request, wal_shift](const std::optional<client::ConflictingLock>& conflict) {
+  const auto reply = [this, request, wal_shift,
+                      caller_id = credentials_.get_thread(request).process_id](
+                         const std::optional<client::ConflictingLock>& conflict) {
     struct flock result {
       .l_type = F_UNLCK
     };
     if (conflict) result = make_flock(*conflict);
+    // FUSE cannot report the ID -1 of an OFD lock. lockf takes the caller's own ID for no conflict.
+    if (result.l_pid != 0 && result.l_pid == caller_id &&
+        descriptions_->has_shared_lock(caller_id)) {
+      result.l_pid = 0;
+    }
     if (result.l_start >= wal_shift) result.l_start -= wal_shift;
     fuse_reply_lock(request, &result);
   };
@@ -102,7 +118,9 @@ void LockHandler::acquire_lock(fuse_req_t request, Inode* inode, OpenHandle& han
                                const PendingLock& pending) {
   const auto acquisition = std::make_shared<LockAcquisition>(
       LockAcquisition::Services{client_, interrupts_, coherence_, fence_},
-      LockAcquisition::Call{request, inode, handle, file, lock, pending});
+      LockAcquisition::Call{
+          request, inode, handle, file, lock, pending,
+          inode == nullptr ? Duration{} : services_.directory_cache.get_min_round_trip(*inode)});
   if (inode == nullptr || !inode->pending_releases.has_release())
     return acquisition->start_attempt();
   inode->pending_releases.call_after_releases([acquisition] { acquisition->start_attempt(); });
@@ -123,7 +141,7 @@ void LockHandler::set_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_inf
   Inode& inode = inodes_.get_inode(node_id);
   OpenHandle& handle = files_.get_handle(info);
   const client::File file = handle.file;
-  const off_t wal_shift = wal_indexes_.record_lock_request(inode, *lock);
+  const off_t wal_shift = record_wal_request(inode, handle, *lock);
   lock->l_start += wal_shift;
   client::LockRequest change = make_lock_request(info, *lock);
   WriteBackCall call =
@@ -205,7 +223,6 @@ void LockHandler::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_in
     inode.locks.record_unlock(lock.owner.id, lock.range);
     file.unlock_async(lock.range, lock.owner, std::move(callback));
   };
-  const bool was_shared = std::exchange(handle.has_shared_flock, (operation & LOCK_SH) != 0);
   if (operation & LOCK_UN) {
     return call_when_written_back(request, call, inode,
                                   [=] { unlock(make_status_callback(request)); });
@@ -219,10 +236,15 @@ void LockHandler::set_flock(fuse_req_t request, fuse_ino_t node_id, fuse_file_in
     acquire_flock(request, inode, handle, add_prior_wait(lock, start_time), caller);
   };
   if (!is_exclusive) return call_when_written_back(request, call, inode, acquire);
-  if (!was_shared) return acquire();
+  if (!inode.locks.has_lock(lock.owner.id) || inode.locks.has_exclusive_lock(lock.owner.id)) {
+    return acquire();
+  }
   // As on a local file system, an upgrade first releases the shared lock. Otherwise two holders
   // that both upgrade would deadlock.
-  unlock([=](const client::Result<void>& result) { reply_result(request, result, acquire); });
+  call.reports_failures = true;
+  call_when_written_back(request, call, inode, [=] {
+    unlock([=](const client::Result<void>& result) { reply_result(request, result, acquire); });
+  });
 }
 
 void LockHandler::flush_file(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
@@ -274,6 +296,10 @@ void LockHandler::release_description_locks(Inode& inode, const OpenHandle& hand
     if (ends_last_exclusive_lock) write_back_handler_.discard_failed_changes(nullptr, [] {});
     range ? handle.file.unlock_async(*range, {owner_id}, ignore_result)
           : handle.file.unlock_all_async({owner_id}, ignore_result);
+  }
+  // A remaining reader without a lock is not SQLite.
+  if (inode.is_wal_index && inode.writable_files.is_empty() && inode.locks.is_empty()) {
+    handle.file.unlock_all_async(kWalIndexOwner, ignore_result);
   }
 }
 

@@ -23,6 +23,8 @@ class LockHandler {
 
  private:
   using PendingLock = std::shared_ptr<PosixLockTable::Request>;
+  /// See `WalIndexRegistry::record_lock_request`.
+  off_t record_wal_request(Inode& inode, const OpenHandle& handle, const struct flock& lock);
   PendingLock add_pending_lock(fuse_req_t request, Inode& inode, const OpenHandle& handle,
                                const client::LockRequest& lock);
   /// The grant revalidates `inode`, unless that is null.

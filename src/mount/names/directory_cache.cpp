@@ -200,10 +200,14 @@ bool DirectoryCache::has_leases(const Inode& file) {
   return get_group(file).min_round_trip != Duration::max();
 }
 
-bool DirectoryCache::has_high_latency(const Inode& file) {
+Duration DirectoryCache::get_min_round_trip(const Inode& file) {
   const std::lock_guard lock(mutex_);
   const Duration round_trip = get_group(file).min_round_trip;
-  return round_trip >= std::chrono::milliseconds{1} && round_trip != Duration::max();
+  return round_trip == Duration::max() ? Duration{} : round_trip;
+}
+
+bool DirectoryCache::has_high_latency(const Inode& file) {
+  return get_min_round_trip(file) >= std::chrono::milliseconds{1};
 }
 
 bool DirectoryCache::may_have_subdirectories(const Inode& directory) {

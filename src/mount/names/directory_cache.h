@@ -44,6 +44,8 @@ class DirectoryCache {
 
   /// Whether the file's group has ever granted a lease, as only this project's server does.
   [[nodiscard]] bool has_leases(const Inode& file);
+  /// To the file's group. 0 if it is unknown.
+  [[nodiscard]] Duration get_min_round_trip(const Inode& file);
   /// Whether a round trip to the file's group costs far more than a query of /proc.
   [[nodiscard]] bool has_high_latency(const Inode& file);
   [[nodiscard]] bool may_have_subdirectories(const Inode& directory);

@@ -8,8 +8,8 @@
 namespace rangefs::posix {
 
 /// Recognizes the locks that SQLite takes on its WAL index. That file is shared memory which the
-/// locks do not order, so it works on one host at a time. Until its last close the mount holds all
-/// of `kLockRange`, which gives every other client SQLITE_BUSY, and the mount's processes lock
+/// locks do not order, so it works on one host at a time. Until SQLite closes it the mount holds
+/// all of `kLockRange`, which gives every other client SQLITE_BUSY, and the mount's processes lock
 /// other bytes instead. See journal/design/mount/mount-mmap.md. Only `record_name` and `has_name`
 /// are thread-safe.
 class WalIndexRegistry {

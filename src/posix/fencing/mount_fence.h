@@ -86,6 +86,9 @@ class MountFence {
 
   [[nodiscard]] bool is_fenced() const { return has_predecessor_ || !lost_owners_.empty(); }
   [[nodiscard]] bool has_revoked_description() const { return !revoked_file_handles_.empty(); }
+  [[nodiscard]] const absl::flat_hash_set<uint64_t>& get_revoked_descriptions() const {
+    return revoked_file_handles_;
+  }
   /// The descriptions with a lost lock.
   [[nodiscard]] std::vector<uint64_t> list_lost_descriptions() const;
 

@@ -112,7 +112,8 @@ void ProcessFence::record_close(const FenceRequest& request, uint64_t owner_id) 
 void ProcessFence::remove_description(uint64_t file_handle) {
   const auto description = descriptions_.extract(file_handle);
   if (!description) return;
-  if (fence_.remove_description(file_handle)) schedule_report();
+  const bool was_revoked = fence_.get_revoked_descriptions().contains(file_handle);
+  if (fence_.remove_description(file_handle) || was_revoked) schedule_report();
   remove_lockers(description.mapped().lockers.size());
   const auto remove_from = [&](auto& index, const auto& key) {
     const auto file_handles = index.find(key);
@@ -142,12 +143,12 @@ void ProcessFence::remove_lockers(size_t removed_count) {
   }
 }
 
-void ProcessFence::record_lock_request(uint64_t file_handle, const client::File& file,
+bool ProcessFence::record_lock_request(uint64_t file_handle, const client::File& file,
                                        client::LockOwner owner) {
   const auto thread_id = static_cast<pid_t>(owner.process_id);
   const std::lock_guard lock{mutex_};
   const auto description = descriptions_.find(file_handle);
-  if (description == descriptions_.end()) return;
+  if (description == descriptions_.end()) return true;
   const auto [entry, is_new] = description->second.lockers.try_emplace(owner.id, Locker{file});
   Locker& locker = entry->second;
   if (is_new) {
@@ -158,10 +159,12 @@ void ProcessFence::record_lock_request(uint64_t file_handle, const client::File&
     locker.process_id = processes_.get_process_id(thread_id, /*is_exact=*/false);
   }
   // The request may have been admitted just before its process was revoked.
-  if (locker.requester_ids.insert(thread_id).second && is_revoked_thread(thread_id)) {
+  if (locker.request_times.insert_or_assign(thread_id, scheduler_.get_time()).second &&
+      is_revoked_thread(thread_id)) {
     locker.is_revoked = true;
     fence_.revoke_description(file_handle);
   }
+  return !locker.is_revoked;
 }
 
 void ProcessFence::handle_lost_file(const client::Event& event) {
@@ -182,7 +185,7 @@ void ProcessFence::handle_lost_file(const client::Event& event) {
   }
 }
 
-void ProcessFence::revoke_process(pid_t named_id) {
+std::vector<client::RequestId> ProcessFence::revoke_process(pid_t named_id) {
   // The lock owner of a flock names a thread if /proc hides its process.
   const pid_t process_id = processes_.get_process_id(named_id, /*is_exact=*/true);
   spdlog::error("the administrator has ended the locks of process {}; its calls fail with EIO",
@@ -196,12 +199,13 @@ void ProcessFence::revoke_process(pid_t named_id) {
     }
   });
   std::unique_lock lock{mutex_};
-  const RevokedProcess& process = revoked_processes_.emplace_back(
+  RevokedProcess& process = revoked_processes_.emplace_back(
       RevokedProcess{process_id, processes_.watch_process(process_id), release});
+  if (is_reused_id(named_id, process)) process.watch.reset();
   for (auto& [file_handle, description] : descriptions_) {
     for (auto& [owner_id, locker] : description.lockers) {
-      if (std::ranges::none_of(locker.requester_ids, [&](pid_t requester_id) {
-            return requester_id == named_id || process.has_thread(requester_id);
+      if (std::ranges::none_of(locker.request_times, [&](const auto& request) {
+            return request.first == named_id || process.has_thread(request.first);
           })) {
         continue;
       }
@@ -213,10 +217,39 @@ void ProcessFence::revoke_process(pid_t named_id) {
       schedule_report();
     }
   }
-  if (owners->empty()) return;
+  absl::flat_hash_set<uint64_t> owner_ids;
+  for (const auto& [file, owner_id] : *owners) owner_ids.insert(owner_id);
+  std::vector<client::RequestId> request_ids;
+  for (const auto& [node_id, file_handles] : file_handles_by_node_id_) {
+    const auto revoked_ids =
+        descriptions_.at(*file_handles.begin())
+            .inode->locks.revoke_requests([&](uint64_t owner_id, pid_t thread_id) {
+              return owner_ids.contains(owner_id) || process.has_thread(thread_id);
+            });
+    request_ids.insert(request_ids.end(), revoked_ids.begin(), revoked_ids.end());
+  }
+  if (owners->empty()) return request_ids;
   fence_.add_change_waiter(std::nullopt, release);
   lock.unlock();
   store_fence_.raise_fence(release);
+  return request_ids;
+}
+
+bool ProcessFence::is_reused_id(pid_t named_id, const RevokedProcess& process) const {
+  // /proc gives the start time in clock ticks.
+  constexpr Duration kStartTimeResolution = std::chrono::milliseconds{10};
+  std::optional<TimePoint> latest_time;
+  for (const auto& [file_handle, description] : descriptions_) {
+    for (const auto& [owner_id, locker] : description.lockers) {
+      for (const auto& [requester_id, time] : locker.request_times) {
+        if (requester_id != named_id && !process.has_thread(requester_id)) continue;
+        latest_time = std::max(latest_time.value_or(time), time);
+      }
+    }
+  }
+  const TimePoint start_time = processes_.read_start_time(named_id);
+  return latest_time && start_time != TimePoint::max() &&
+         *latest_time + kStartTimeResolution < start_time;
 }
 
 bool ProcessFence::release_if_revoked(uint64_t file_handle, client::LockOwner owner) {
@@ -269,6 +302,11 @@ void ProcessFence::report_causes() {
   std::set<ino_t> inode_numbers;
   for (const uint64_t file_handle : fence_.list_lost_descriptions()) {
     inode_numbers.insert(descriptions_.at(file_handle).inode->inode_number);
+  }
+  if (store_fence_.is_active()) {
+    for (const uint64_t file_handle : fence_.get_revoked_descriptions()) {
+      inode_numbers.insert(descriptions_.at(file_handle).inode->inode_number);
+    }
   }
   const bool is_fenced = fence_.is_fenced();
   lock.unlock();

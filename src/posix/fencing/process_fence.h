@@ -40,8 +40,8 @@ class ProcessFence {
   /// Call before the first request. Each change checks them again.
   void check_predecessors();
 
-  /// Returns at once.
-  void revoke_process(pid_t process_id);
+  /// Returns at once, with the pending lock calls that the caller must cancel in the library.
+  std::vector<client::RequestId> revoke_process(pid_t process_id);
   /// For a kLocksLost event.
   void handle_lost_file(const client::Event& event);
 
@@ -60,8 +60,8 @@ class ProcessFence {
   void add_description(uint64_t file_handle, std::shared_ptr<Inode> inode, client::File file);
   /// Call instead of that reply if the open fails.
   void cancel_description(uint64_t file_handle);
-  /// Call before requesting a lock through the description.
-  void record_lock_request(uint64_t file_handle, const client::File& file, client::LockOwner owner);
+  /// Call before requesting a lock through the description. False means that the owner is revoked.
+  bool record_lock_request(uint64_t file_handle, const client::File& file, client::LockOwner owner);
   /// For a lock that was just granted. True means that it is being released, and the call must
   /// fail.
   [[nodiscard]] bool release_if_revoked(uint64_t file_handle, client::LockOwner owner);
@@ -75,8 +75,9 @@ class ProcessFence {
  private:
   struct Locker {
     client::File file;
-    absl::flat_hash_set<pid_t> requester_ids;  ///< Each `LockOwner::process_id` so far.
-    pid_t process_id = 0;                      ///< Of the first request.
+    /// The latest request of each `LockOwner::process_id` so far.
+    absl::flat_hash_map<pid_t, TimePoint> request_times;
+    pid_t process_id = 0;  ///< Of the first request.
     bool is_revoked = false;
     std::weak_ptr<CompletionGroup> release;  ///< Releases the owner's locks when it ends.
   };
@@ -104,6 +105,8 @@ class ProcessFence {
   /// Whether the thread is still in its entry of `stale_call_by_thread_id_`, which this removes.
   [[nodiscard]] bool take_stale_call(pid_t thread_id);
   [[nodiscard]] bool is_revoked_thread(pid_t thread_id) const;
+  /// Whether the lockers of `named_id` all precede the start of the process that now has that ID.
+  [[nodiscard]] bool is_reused_id(pid_t named_id, const RevokedProcess& process) const;
   [[nodiscard]] bool has_lost_description(NodeId node_id) const;
   /// Call after each change of the fence's causes.
   void schedule_report();

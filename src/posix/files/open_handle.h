@@ -28,7 +28,6 @@ struct OpenHandle {
 
   // Request loop only.
   uint64_t flock_owner_id = 0;  ///< 0 until the first flock.
-  bool has_shared_flock = false;
 
   std::mutex flock_mutex;
   /// A second open, if flock needed more access than `file` has. Guarded by `flock_mutex`.

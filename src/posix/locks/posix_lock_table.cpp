@@ -108,6 +108,21 @@ std::vector<client::RequestId> PosixLockTable::cancel_requests(
   return request_ids;
 }
 
+std::vector<client::RequestId> PosixLockTable::revoke_requests(
+    const std::function<bool(uint64_t, pid_t)>& predicate) {
+  const std::lock_guard guard(mutex_);
+  std::vector<client::RequestId> request_ids;
+  for (const auto& [owner_id, owner] : owners_) {
+    for (Request* request : owner.pending_requests) {
+      if (!predicate(owner_id, request->thread_id_)) continue;
+      request->is_revoked_ = true;
+      request->is_cancelled_ = true;
+      request_ids.push_back(request->request_id_);
+    }
+  }
+  return request_ids;
+}
+
 bool PosixLockTable::is_empty() const {
   const std::lock_guard guard(mutex_);
   return owners_.empty();

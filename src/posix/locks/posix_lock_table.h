@@ -36,6 +36,8 @@ class PosixLockTable {
 
     void set_request_id(client::RequestId request_id) { request_id_ = request_id; }
     [[nodiscard]] bool is_cancelled() const { return is_cancelled_; }
+    /// Whether `revoke_requests` has cancelled it.
+    [[nodiscard]] bool is_revoked() const { return is_revoked_; }
     /// Whether the owner has released a part of the range since `reset_release_flag`.
     [[nodiscard]] bool has_overlapping_release() const { return has_overlapping_release_; }
     void reset_release_flag() { has_overlapping_release_ = false; }
@@ -60,6 +62,7 @@ class PosixLockTable {
     pid_t thread_id_;
     std::atomic<client::RequestId> request_id_{};
     std::atomic<bool> is_cancelled_ = false;
+    std::atomic<bool> is_revoked_ = false;
     std::atomic<bool> has_overlapping_release_ = false;
   };
 
@@ -87,6 +90,9 @@ class PosixLockTable {
   /// Returns their calls, which the caller must cancel in the library.
   [[nodiscard]] std::vector<client::RequestId> cancel_requests(
       uint64_t owner_id, const OpenHandle& handle, const std::function<bool(pid_t)>& predicate);
+  /// The same for the requests of all owners that satisfy `predicate(owner_id, thread_id)`.
+  [[nodiscard]] std::vector<client::RequestId> revoke_requests(
+      const std::function<bool(uint64_t, pid_t)>& predicate);
   /// For a FLUSH, which ends the owner's locks but not its pending requests. Returns whether one
   /// was exclusive.
   bool record_close(uint64_t owner_id);
