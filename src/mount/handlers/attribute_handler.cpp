@@ -61,11 +61,19 @@ void reply_changed_attributes(fuse_req_t request, Inode& inode,
 }  // namespace
 
 void AttributeHandler::finish_startup(const client::Attributes& root_attributes) {
-  const auto root = inodes_.get_inode(FUSE_ROOT_ID).shared_from_this();
-  kernel_cache_.cache_directory(make_stat(*root, root_attributes));
+  // The caller of a held request can have the root's lock, which the lookup below needs.
+  constexpr std::chrono::seconds kStartupTimeout{1};
+  client_.call_after(kStartupTimeout, [this] { release_startup_requests(); });
+  kernel_cache_.cache_directory(make_stat(inodes_.get_inode(FUSE_ROOT_ID), root_attributes));
+  release_startup_requests();
+}
+
+void AttributeHandler::release_startup_requests() {
   std::unique_lock lock(startup_mutex_);
   const auto requests = std::exchange(startup_requests_, std::nullopt);
   lock.unlock();
+  if (!requests) return;
+  const auto root = inodes_.get_inode(FUSE_ROOT_ID).shared_from_this();
   for (fuse_req_t request : *requests) get_directory_attributes(request, root);
 }
 

@@ -9,7 +9,7 @@ class AttributeHandler {
  public:
   explicit AttributeHandler(MountServices& services) : services_(services) {}
 
-  /// Call once the request loop runs. No path is resolved before it returns.
+  /// Call once the request loop runs. No path is resolved before it returns, or for 1 s.
   void finish_startup(const client::Attributes& root_attributes);
   void get_attributes(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info);
   void set_attributes(fuse_req_t request, fuse_ino_t node_id, struct stat* values, int mask,
@@ -18,6 +18,7 @@ class AttributeHandler {
   void handle_inode_lock_barrier(fuse_req_t request, fuse_ino_t node_id, const char* name);
 
  private:
+  void release_startup_requests();
   /// For the reply `status` to a GETATTR. See LinkRemovalTable.
   void hide_link_count(fuse_req_t request, const Inode& inode, const client::Attributes& attributes,
                        struct stat& status);

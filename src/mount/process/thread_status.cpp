@@ -333,6 +333,15 @@ bool is_opening(pid_t thread_id) {
   return find_open_path_index(read_system_call(thread_id).number).has_value();
 }
 
+bool is_in_call_other_than_open(pid_t thread_id) {
+  const int number = read_system_call(thread_id).number;
+#ifdef SYS_creat
+  if (number == SYS_creat) return false;
+#endif
+  return number != SystemCall::kUnknown && number != SYS_openat2 && number != SYS_io_uring_enter &&
+         !find_open_path_index(number);
+}
+
 size_t read_call_hash(pid_t thread_id) {
   const SystemCall call = read_system_call(thread_id);
   return absl::HashOf(call.number, call.arguments);
