@@ -5,7 +5,8 @@
  * Each replica acts on its own, possibly outdated, copy of the key. Pauses and partitions need no
  * events: any step, including a compare-and-swap, may be delayed without bound. Processes restart.
  * One disk may be lost, or be replaced by an older image. Two disks may be replaced by older images
- * together, if the third has every committed entry.
+ * together, if the third has every committed entry. An image may have a shorter lease in its settings,
+ * and so forget its promise. Replica 2 may be missing from the configuration of the others.
  *
  * A log is a bit mask: bit 2e is the record of epoch e, and bit 2e + 1 an entry of that epoch. So a
  * later tail is a greater number. The primary's disk is one more copy of the log in its memory.
@@ -54,6 +55,7 @@ byte witnesses[3];     /* Those of them that were verified. */
 byte established;      /* Primaries whose epoch record is committed. */
 byte proposing;        /* Primaries that have changed the key, and do not know it yet. */
 byte promising;        /* These have granted a lease that has not expired. */
+byte forgotten_leases; /* A primary may hold a lease from an earlier process of these. */
 byte unverified;       /* These have restarted, and may be older images of their disks. */
 byte unconfirmed;      /* These have restarted, and may know an epoch that they had left. */
 byte lost_disks;
@@ -119,6 +121,8 @@ byte version_index;
 #endif
 #ifdef WITHOUT_ALL_VOTERS_AFTER_RESTART
 #define have_all_reported(set) has_two(set)
+#elif defined(WITHOUT_WAITING_FOR_UNCONFIGURED_VOTERS)
+#define have_all_reported(set) includes((set) | lost_disks | single(2), key(self).voters)
 #else
 #define have_all_reported(set) includes((set) | lost_disks, key(self).voters)
 #endif
@@ -211,6 +215,15 @@ inline adopt_key(version) {
   commit_log()
 }
 
+/* A primary that hears from the new process of `peer` drops the lease of the previous one. */
+inline drop_forgotten_lease() {
+  if
+  :: contains(forgotten_leases, peer) && !contains(promising, peer) ->
+     leases[self] = leases[self] & ~single(peer)
+  :: else
+  fi
+}
+
 /* What replica `self`, as primary or candidate, does with replica `peer`. */
 proctype run_pair(byte self; byte peer) {
   do
@@ -225,6 +238,9 @@ proctype run_pair(byte self; byte peer) {
   /* The standby's log becomes a copy, which discards what an earlier primary did not commit. */
   :: d_step { is_primary(self) && follows(peer) ->
               disk_log[peer] = memory_log[self];
+#ifndef WITHOUT_DROPPING_LEASE_OF_PREVIOUS_PROCESS
+              drop_forgotten_lease();
+#endif
               unverified = unverified & ~single(peer);
               acknowledged[self] = acknowledged[self] | single(peer);
               commit_log() }
@@ -267,12 +283,16 @@ proctype run_pair(byte self; byte peer) {
 #endif
               true ->
               swap_key(key(self).epoch + 1, self, single(self) | single(peer), key(self).is_majority) }
-  /* Under commit on all, the candidate's own promise ends the previous epoch. */
+  /* Under commit on all, the promise of one verified voter ends the previous epoch. */
   :: d_step { is_elected && contains(key(self).voters & ~lost_disks, peer) &&
 #ifndef WITHOUT_COMPARING_LOGS
               disk_log[peer] <= disk_log[self] &&
 #endif
-              (needs_all_voters && !has_promise(self) ||
+              (needs_all_voters && !has_promise(self) &&
+#ifndef WITHOUT_WITNESS_LEASE_WAIT
+               (is_verified(self) || !has_promise(peer) && !is_primary(peer)) &&
+#endif
+               true ||
 #ifndef WITHOUT_VOTER_LEAVING_EPOCH
                follows(peer) &&
 #endif
@@ -328,8 +348,9 @@ proctype run_replica(byte self) {
               is_up(self) ->
               promising = promising & ~single(self) }
   /* The primary's copy of a lease ends no later than the standby's. */
-  :: d_step { contains(promising, self) ->
+  :: d_step { contains(promising | forgotten_leases, self) ->
               promising = promising & ~single(self);
+              forgotten_leases = forgotten_leases & ~single(self);
               leases[0] = leases[0] & ~single(self);
               leases[1] = leases[1] & ~single(self);
               leases[2] = leases[2] & ~single(self) }
@@ -348,7 +369,9 @@ proctype run_replica(byte self) {
   :: d_step { may_add_event && !has_disk_fault && disk_log[self] != 1 ->
               has_disk_fault = true;
               restart(self);
-              disk_log[self] = 1 }
+              disk_log[self] = 1;
+              promising = promising & ~single(self);
+              forgotten_leases = (contains(leases[0] | leases[1] | leases[2], self) -> single(self) : 0) }
   :: d_step { may_add_event && !has_disk_fault ->
               event_count++;
               has_disk_fault = true;

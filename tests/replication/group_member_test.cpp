@@ -581,6 +581,91 @@ TEST_P(GroupMemberTest, AMemberThatOutlivedItsGroupFollowsTheRebuiltOne) {
   EXPECT_LT(wait_until_intact(), 3s);
 }
 
+TEST_P(GroupMemberTest, AnOldImageWaitsForAVoterThatIsNoLongerConfigured) {
+  group_.crash_node(standby_);
+  group_.run_for(40s);
+  SimulatedGroup::Disk old_image = primary_.disk;
+  old_image.is_old_image = true;
+  group_.run_for(1s);
+  group_.crash_node(primary_);
+  primary_.disk = old_image;
+  other_standby_.is_paused = true;
+  for (Node* node : {&primary_, &standby_}) {
+    node->unconfigured_members = {"c"};
+    group_.start_node(*node);
+  }
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  EXPECT_THAT(group_.describe_nodes(), testing::HasSubstr("[c] are voters, although group.toml"));
+  other_standby_.is_paused = false;
+  EXPECT_LT(group_.measure_write_stall(), 4s);
+}
+
+TEST_P(GroupMemberTest, MembersFollowAPrimaryThatIsNoLongerConfigured) {
+  for (Node* node : {&standby_, &other_standby_}) {
+    group_.crash_node(*node);
+    node->unconfigured_members = {"a"};
+    group_.start_node(*node);
+    group_.run_for(3s);
+    EXPECT_EQ(group_.etcd_state->in_sync.size(), 3);
+  }
+  group_.step_down(primary_, "");
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+  group_.run_for(3s);
+  EXPECT_FALSE(group_.is_intact(primary_));
+}
+
+TEST_P(GroupMemberTest, NoStaleMemberTakesOverWithARestoredStateOfTheSameEpoch) {
+  group_.crash_node(standby_);
+  group_.run_for(2s);
+  const GroupState backup = *group_.etcd_state;
+  group_.crash_node(other_standby_);
+  group_.start_node(standby_);
+  ASSERT_LT(group_.measure_write_stall(), 3s);
+  group_.run_for(100ms);
+  for (Node* node : {&primary_, &standby_}) group_.crash_node(*node);
+  group_.run_for(100ms);
+  group_.is_etcd_restored = true;
+  group_.etcd_state = backup;
+  primary_.disk = group_.make_empty_disk();
+  for (Node& node : group_.nodes) group_.start_node(node);
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  EXPECT_THAT(group_.describe_nodes(), testing::HasSubstr("missing or outdated"));
+  for (Node& node : group_.nodes) group_.crash_node(node);
+  group_.run_for(100ms);
+  group_.etcd_state.reset();
+  for (Node& node : group_.nodes) group_.start_node(node);
+  EXPECT_LT(group_.measure_write_stall(), 4s);
+}
+
+/// The parameter says whether the standby reaches the primary again before that is cut off.
+class ShortenedLeaseTest : public testing::TestWithParam<bool> {};
+INSTANTIATE_TEST_SUITE_P(CatchesUp, ShortenedLeaseTest, testing::Bool());
+
+TEST_P(ShortenedLeaseTest, AnOldImageDoesNotEndThePromiseOfItsPreviousProcess) {
+  SimulatedGroup group(1, 3, /*commits_on_all=*/true);
+  for (Node& node : group.nodes) {
+    group.crash_node(node);
+    node.lease = 10s;
+    group.start_node(node);
+  }
+  group.run_for(25s);
+  ASSERT_EQ(group.find_serving_node(), group.nodes.data());
+  Node& standby = group.nodes[1];
+  if (GetParam()) {
+    group.crash_node(group.nodes[2]);
+    group.run_for(1s);
+  }
+  group.crash_node(standby);
+  standby.lease = 1s;
+  group.start_node(standby);
+  if (GetParam()) group.run_for(500ms);
+  group.cut_links = {{"a", "etcd"}, {"a", "b"}, {"b", "a"}, {"a", "c"}, {"c", "a"}};
+  group.start_node(group.nodes[2]);
+  group.run_for(15s);
+  EXPECT_EQ(group.violation, "");
+  EXPECT_THAT(group.find_serving_node(), testing::AnyOf(&standby, &group.nodes[2]));
+}
+
 TEST_P(CommitOnMajorityTest, NoSingleStandbyOrDiskDelaysACommit) {
   for (bool* fault :
        {&standby_.is_paused, &other_standby_.is_disk_stalled, &primary_.is_disk_stalled}) {
@@ -869,6 +954,10 @@ TEST_P(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
       reduced_set_fault_count +=
           group.etcd_state && group.etcd_state->in_sync.size() < group.nodes.size();
       injector.inject_fault();
+      // The next process of one member has the other commit rule, as during an upgrade from 0.5.0.
+      if (seed % 11 < 3) {
+        group.nodes[fault_index % group.nodes.size()].commits_on_all = (fault_index + seed) % 7 < 4;
+      }
       if (is_upgraded && fault_index >= 10 && fault_index % 6 == 4) {
         Node& node = group.nodes[fault_index / 6 % group.nodes.size()];
         group.crash_node(node);

@@ -53,10 +53,12 @@ void SimulatedGroup::start_node(Node& node) {
   GroupMemberOptions options{.name = node.name,
                              .process_id = node.process_id,
                              .protocol_version = node.protocol_version,
-                             .commits_on_all = commits_on_all_,
+                             .commits_on_all = node.commits_on_all.value_or(commits_on_all_),
                              .previous_lease = node.previous_lease};
-  for (const Node& other : nodes) options.members.push_back(other.name);
-  options.timing.lease = get_lease();
+  for (const Node& other : nodes) {
+    if (!node.unconfigured_members.contains(other.name)) options.members.push_back(other.name);
+  }
+  options.timing.lease = node.lease.value_or(GroupTiming::get_default_lease(options.commits_on_all));
   node.member = std::make_unique<GroupMember>(options, get_local_time(node));
 }
 
@@ -311,7 +313,7 @@ void SimulatedGroup::check_replies() {
 }
 
 void SimulatedGroup::check_in_sync_set() {
-  if (!etcd_state) return;
+  if (!etcd_state || is_etcd_restored) return;
   const size_t copy_count = std::ranges::count_if(etcd_state->in_sync, [&](const Replica& replica) {
     const Disk& disk = get_node(replica.name).disk;
     return disk.disk_id != replica.disk_id || disk.is_old_image || holds_acknowledged_entries(disk);

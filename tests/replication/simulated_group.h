@@ -35,6 +35,9 @@ class SimulatedGroup {
     bool is_out_of_space = false;
     uint32_t protocol_version = 1;  ///< Applies at the next `start_node`.
     Duration previous_lease{};      ///< Likewise.
+    std::optional<Duration> lease;  ///< Likewise. These two replace the group's settings.
+    std::optional<bool> commits_on_all;
+    std::set<std::string> unconfigured_members;  ///< Likewise.
     double clock_rate = 1;
     Duration send_delay{};     ///< Added to each message to another node.
     Duration sync_duration{};  ///< Added to each sync of the log.
@@ -81,6 +84,7 @@ class SimulatedGroup {
   /// The percentage of messages that are lost, duplicated, or delayed by up to three leases.
   uint64_t disorder_percent = 0;
   Duration etcd_request_delay{};
+  bool is_etcd_restored = false;  ///< Its voters may then lack acknowledged entries.
   /// A message that finds its recipient paused is tried again after less than this.
   uint64_t redelivery_milliseconds = 200;
   /// Batches of these nodes do not arrive, unlike their heartbeats.
