@@ -290,7 +290,7 @@ proctype run_pair(byte self; byte peer) {
 #endif
               (needs_all_voters && !has_promise(self) &&
 #ifndef WITHOUT_WITNESS_LEASE_WAIT
-               (is_verified(self) || !has_promise(peer) && !is_primary(peer)) &&
+               is_verified(self) &&
 #endif
                true ||
 #ifndef WITHOUT_VOTER_LEAVING_EPOCH

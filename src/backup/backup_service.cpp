@@ -48,8 +48,9 @@ IoResult<BackupRequest> parse_request(const AdminJson& arguments) {
 IoResult<> serve_backup(const std::filesystem::path& data_directory,
                         const StoreSlot::Reference& reference, const AdminRequest& request,
                         bool is_standby) {
-  const auto backup_request = parse_request(request.arguments);
+  auto backup_request = parse_request(request.arguments);
   RANGEFS_RETURN_IF_ERROR(backup_request);
+  backup_request->wait_for_commit = reference.wait_for_commit;
   const AdminSocketPath directory{data_directory};
   if (!directory) return make_system_error(errno, "open", data_directory.native());
   const uint64_t socket_id = request.arguments.at("socket_id");

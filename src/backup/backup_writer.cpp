@@ -65,7 +65,8 @@ class BackupWriter {
       : store_(store), view_(view), write_bytes_(write_bytes) {}
 
   IoResult<> write_backup(const BackupRequest& request) {
-    const auto& [snapshot_name, base, lineage, base_epoch_start, base_epoch_id] = request;
+    const auto& [snapshot_name, base, lineage, base_epoch_start, base_epoch_id, wait_for_commit] =
+        request;
     BackupHeader header{.backup_id = generate_random_id(),
                         .store_id = view_.get_store_id(),
                         .cursor = view_.get_cursor(),
@@ -292,6 +293,9 @@ class BackupWriter {
 IoResult<> write_backup(LogStore& store, const BackupRequest& request, BackupSink write_bytes) {
   const auto view = store.open_view(request.snapshot_name);
   RANGEFS_RETURN_IF_ERROR(view);
+  if (request.wait_for_commit) {
+    RANGEFS_RETURN_IF_ERROR(request.wait_for_commit((*view)->get_cursor().position));
+  }
   return BackupWriter{store, **view, write_bytes}.write_backup(request);
 }
 

@@ -8,8 +8,9 @@ struct BackupRequest {
   std::optional<std::string> snapshot_name;  ///< Absent: the current contents.
   std::optional<BackupHeader> base;          ///< Absent: a full backup.
   BackupLineage lineage;
-  std::optional<LogPosition> base_epoch_start;  ///< See kEpochStartKey.
-  std::optional<EpochId> base_epoch_id;         ///< The last one in the base.
+  std::optional<LogPosition> base_epoch_start;             ///< See kEpochStartKey.
+  std::optional<EpochId> base_epoch_id;                    ///< The last one in the base.
+  std::function<IoResult<>(LogPosition)> wait_for_commit;  ///< See StoreSlot::Reference.
 };
 
 using BackupSink =

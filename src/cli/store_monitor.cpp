@@ -20,6 +20,12 @@ void check_store_health(const LogStore& store, Health& health) {
                     damage.size() - kMaxListedFileCount));
   }
   const StoreStatistics statistics = store.get_statistics();
+  if (statistics.rollback_report_count > 0) {
+    health.problems.push_back(fmt::format(
+        "the store lacks acknowledged changes, as after the return of older disk images; reports "
+        "from clients: {}; check the files, and then restart this server",
+        statistics.rollback_report_count));
+  }
   if (statistics.repaired_bytes > 0) {
     health.warnings.push_back(
         fmt::format("{} damaged bytes were repaired since the start; check the disk",

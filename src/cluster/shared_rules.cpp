@@ -16,6 +16,7 @@ constexpr std::chrono::seconds kEtcdTimeout{1};
 constexpr std::chrono::milliseconds kPollInterval{1000};
 constexpr std::chrono::milliseconds kStartPollInterval{50};
 constexpr std::chrono::seconds kCopyTimeout{10};
+constexpr const char* kKeyPrefix = "/client-rules/";
 /// With a group's name, the key for the `time_us` of a publication that a second server has saved.
 constexpr const char* kCopyKeyPrefix = "/client-rules-copy/";
 
@@ -53,7 +54,7 @@ EtcdClient::Result<void> SharedRules::exchange_rules(const std::string& group,
                                                      RulePublication& known,
                                                      const std::string& own_rules) {
   const bool is_primary = options_.is_primary();
-  const std::string key = "/client-rules/" + group;
+  const std::string key = kKeyPrefix + group;
   const auto value = etcd_.get_entry(key);
   const auto published = value.and_then(decode_entry);
   RANGEFS_RETURN_IF_ERROR(published);
@@ -115,6 +116,24 @@ std::string SharedRules::describe_missing_copy() const {
          (update_error_.empty() ? "" : ": " + update_error_);
 }
 
+std::vector<std::string> SharedRules::list_keys() const {
+  std::vector<std::string> keys = {kKeyPrefix + options_.group};
+  if (options_.group != options_.root_group) keys.push_back(kKeyPrefix + options_.root_group);
+  return keys;
+}
+
+void SharedRules::confirm_rules(const std::optional<std::vector<EtcdClient::Entry>>& entries) {
+  const std::lock_guard lock{mutex_};
+  bool is_current = entries.has_value();
+  for (size_t index = 0; is_current && index < entries->size(); ++index) {
+    const auto published = decode_entry((*entries)[index]);
+    is_current = published && published->time_us <= applied_times_us_.at(index);
+  }
+  if (is_current) return;
+  are_rules_known_ = false;
+  is_update_outdated_ = true;
+}
+
 tl::expected<void, std::string> SharedRules::wait_until_copied() {
   const std::string own_rules = options_.get_own_rules();
   std::unique_lock lock{mutex_};
@@ -139,6 +158,7 @@ void SharedRules::check_health(Health& health) const {
 
 std::string SharedRules::begin_update() {
   const std::lock_guard lock{mutex_};
+  is_update_outdated_ = false;
   std::string own_rules = options_.get_own_rules();
   // Even an exchange that fails can replace the copied rules in etcd.
   if (copied_rules_ != own_rules) copied_rules_.reset();
@@ -165,7 +185,9 @@ Duration SharedRules::update_rules() {
   }
   if (result && known_.own_group.time_us != RulePublication::kUnknown &&
       (is_root || known_.root_group.time_us != RulePublication::kUnknown)) {
-    are_rules_known_ = true;
+    const std::lock_guard lock{mutex_};
+    applied_times_us_ = {known_.own_group.time_us, known_.root_group.time_us};
+    if (!is_update_outdated_) are_rules_known_ = true;
   }
   if (known_ != saved_) {
     result = write_json_file(options_.data_directory / kFileName, known_)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <condition_variable>
 #include <filesystem>
@@ -56,6 +57,11 @@ class SharedRules {
 
   /// False until `on_rules_changed` has had the published rules. The member must not serve before.
   [[nodiscard]] bool are_rules_known() const { return are_rules_known_; }
+  /// The keys for `confirm_rules`.
+  [[nodiscard]] std::vector<std::string> list_keys() const;
+  /// Call it before a takeover, with a read of those keys that began after the election, if one has
+  /// succeeded. Unless it shows the applied rules, they are unknown until a later exchange.
+  void confirm_rules(const std::optional<std::vector<EtcdClient::Entry>>& entries);
   /// Blocks until another server has saved this member's current rules, if they are the shared
   /// ones. Fails after a timeout.
   tl::expected<void, std::string> wait_until_copied();
@@ -83,6 +89,9 @@ class SharedRules {
   /// The own rules, if they need no further copy. Written by the thread, under `mutex_`.
   std::optional<std::string> copied_rules_;
   std::string update_error_;  ///< Of the latest update, or empty. Under `mutex_`.
+  /// The `time_us` of the applied publications, in the order of `list_keys`. Under `mutex_`.
+  std::array<int64_t, 2> applied_times_us_{};
+  bool is_update_outdated_ = false;  ///< It began before `confirm_rules` failed. Under `mutex_`.
   // Used by the thread.
   std::map<std::string, int64_t> copied_times_us_;  ///< By group: the last report sent or seen.
   EtcdClient etcd_;

@@ -1,5 +1,6 @@
 #include "etcd/etcd_client.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <fmt/format.h>
@@ -120,12 +121,16 @@ void EtcdClient::authenticate_user() {
 EtcdClient::Result<EtcdClient::Entry> EtcdClient::send_request(const std::string& path,
                                                                const json& request) {
   const std::string& endpoint = options_.endpoints[endpoint_index_ % options_.endpoints.size()];
+  const Duration timeout = std::clamp(2 * previous_duration_, timeout_, max_response_timeout_);
+  const absl::Cleanup record_duration = [this, start_time = BootClock::now()] {
+    previous_duration_ = BootClock::now() - start_time;
+  };
   try {
     if (!client_) connect_endpoint(endpoint);
-    httplib::Response response = post_request(path, request, timeout_);
+    httplib::Response response = post_request(path, request, timeout);
     if (is_token_required(response)) {
       authenticate_user();
-      response = post_request(path, request, timeout_);
+      response = post_request(path, request, timeout);
     }
     return parse_entry(parse_response(response));
   } catch (const std::exception& exception) {

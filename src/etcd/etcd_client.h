@@ -49,6 +49,11 @@ class EtcdClient {
   EtcdClient(EtcdOptions options, Duration timeout, size_t first_endpoint_index = 0);
   ~EtcdClient();
 
+  /// Lets each response take twice as long as the previous request did, up to four timeouts. An
+  /// etcd whose disk is slower than the timeout then still answers, and a dead one is noticed as
+  /// early.
+  void allow_slow_responses() { max_response_timeout_ = 4 * timeout_; }
+
   Result<Entry> get_entry(const std::string& key);
   /// Stores `desired` if the key is unchanged since `expected` was read, and returns the key's
   /// entry afterwards. After an error the change may have happened, or may still happen.
@@ -73,6 +78,8 @@ class EtcdClient {
 
   EtcdOptions options_;
   Duration timeout_;
+  Duration max_response_timeout_ = timeout_;
+  Duration previous_duration_{};
   size_t endpoint_index_;
   std::unique_ptr<httplib::ClientImpl> client_;
   std::string auth_token_;

@@ -9,6 +9,10 @@
 
 namespace rangefs {
 
+/// A store that continues from a backup, or from a copy without its group's state, skips at least
+/// as many epochs. So it reuses no position or change attribute that an absent copy has issued.
+inline constexpr uint64_t kMinSkippedEpochCount = 4096;
+
 /// Names one run of an epoch. After the rollback of every copy of a store, the same epoch runs
 /// again, and can repeat log positions that replicas, backups and clients still hold.
 ///

@@ -20,7 +20,9 @@ struct DataDamage {
   DataExtent range;                   ///< From the first damaged byte to the last.
 };
 
-using RepairSource = std::function<IoResult<std::string>(std::string_view request)>;
+/// Begins with the replica at `replica_index`, and sets that to the one after the responder.
+using RepairSource =
+    std::function<IoResult<std::string>(std::string_view request, size_t& replica_index)>;
 
 /// Finds and repairs the damage of a LogStore. Thread-safe.
 class IntegrityService {

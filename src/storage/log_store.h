@@ -95,6 +95,10 @@ struct StoreStatistics {
   uint64_t scrubbed_bytes = 0;
   uint64_t repaired_bytes = 0;
   uint64_t damaged_file_count = 0;  ///< Gauge: the size of `list_damage`.
+  /// Reads that failed although another replica had supplied the block.
+  uint64_t failed_repair_count = 0;
+  uint64_t pending_read_nanoseconds = 0;  ///< Gauge: the age of the oldest read of the device.
+  uint64_t rollback_report_count = 0;     ///< See `count_rollback_report`.
   bool is_out_of_space = false;
   bool has_failed = false;
 };

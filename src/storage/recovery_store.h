@@ -89,6 +89,9 @@ class RecoveryStore : public StoreReader {
   virtual std::pair<EpochId, LogPosition> record_epoch_id() = 0;
   /// Whether this log has passed through `point`.
   [[nodiscard]] virtual Ancestry find_ancestry(const HistoryPoint& point) const = 0;
+  /// A client has seen a durable position that this log lacks. Only counted, until the store
+  /// closes.
+  virtual void count_rollback_report() = 0;
 
   /// Does nothing unless the file is an orphan.
   virtual void delete_orphan(FileId file_id) = 0;

@@ -30,5 +30,5 @@ foreach(suite RollingUpgradeTest SnapshotUpgradeTest)
   add_test(NAME ${name} CONFIGURATIONS faults
            COMMAND ${RANGEFS_ISOLATE} $<TARGET_FILE:replication_test> --gtest_filter=*${suite}.*)
   set_tests_properties(${name} PROPERTIES LABELS faults TIMEOUT 600 ENVIRONMENT
-      RANGEFS_PREVIOUS_PROGRAM=${PROJECT_SOURCE_DIR}/build/releases/0.4.0/build/rangefs)
+      RANGEFS_PREVIOUS_PROGRAM=${PROJECT_SOURCE_DIR}/build/releases/0.5.0/build/rangefs)
 endforeach()

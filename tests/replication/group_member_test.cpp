@@ -275,7 +275,8 @@ TEST(ElectionTest, ARestartedMemberComparesLogsAgainBeforeItsPromotion) {
                               .echo_process_id = 2,
                               .echo_time = now,
                               .state = state,
-                              .disk = make_disk(disk_id)},
+                              .disk = make_disk(disk_id),
+                              .is_promising = false},
                              now);
     static_cast<void>(member.run_timers(make_disk(2), now));
     return member.get_role().kind;
@@ -666,6 +667,81 @@ TEST_P(ShortenedLeaseTest, AnOldImageDoesNotEndThePromiseOfItsPreviousProcess) {
   EXPECT_THAT(group.find_serving_node(), testing::AnyOf(&standby, &group.nodes[2]));
 }
 
+TEST_P(GroupMemberTest, AStalledPrimaryHandsOverToTheStandbyThatReachesEtcd) {
+  group_.cut_links = {{"b", "etcd"}};
+  group_.entries_per_tick = 0;
+  group_.run_for(2s);
+  EXPECT_EQ(primary_.member->find_successor({}, group_.get_local_time(primary_)), "c");
+}
+
+TEST_P(GroupMemberTest, APrimaryWithoutEtcdHandsOverWhenAMemberWaitsToJoin) {
+  group_.crash_node(other_standby_);
+  group_.run_for(5s);
+  group_.entries_per_tick = 0;
+  group_.run_for(40s);
+  group_.cut_links = {{"a", "etcd"}};
+  group_.run_for(3s);
+  group_.start_node(other_standby_);
+  EXPECT_LT(group_.run_until([&] { return group_.is_intact(other_standby_); }, 10s), 6s);
+}
+
+TEST_P(CommitOnMajorityTest, AProposalThatNeverReachedEtcdBindsNoCommit) {
+  group_.reports_unsent_requests = true;
+  cut_etcd();
+  group_.crash_node(standby_);
+  group_.run_for(2s);
+  group_.start_node(standby_);
+  group_.run_for(1s);
+  group_.crash_node(other_standby_);
+  EXPECT_LT(group_.measure_write_stall(), 1s);
+}
+
+TEST_P(GroupMemberTest, TheLastMemberOfAnEarlierVersionStaysAVoterAfterItsHandover) {
+  for (Node* node : {&standby_, &other_standby_}) {
+    group_.crash_node(*node);
+    node->protocol_version = 2;
+    group_.start_node(*node);
+    group_.run_for(3s);
+  }
+  primary_.sync_duration = 200ms;  // Its store reopens late.
+  group_.step_down(primary_, "");
+  group_.run_for(300ms);
+  primary_.sync_duration = {};
+  group_.run_for(5s);
+  EXPECT_EQ(group_.etcd_state->log_protocol_version, 1);
+  EXPECT_EQ(group_.find_serving_node(), &primary_);
+}
+
+TEST_P(GroupMemberTest, AMemberWhoseDiskHadALaterProcessDoesNotTakeOverAlone) {
+  group_.crash_node(other_standby_);
+  group_.run_for(1s);
+  group_.crash_node(primary_);
+  group_.run_for(100ms);
+  standby_.member->record_later_process(group_.get_local_time(standby_));
+  group_.start_node(other_standby_);
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  group_.start_node(primary_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(GroupMemberTest, AnOldImageOfTheOnlyVoterOfARebuiltGroupDoesNotServe) {
+  SimulatedGroup::Disk old_image = primary_.disk;
+  old_image.is_old_image = true;
+  group_.run_for(1s);
+  group_.entries_per_tick = 0;
+  group_.run_for(1s);
+  for (Node& node : group_.nodes) group_.crash_node(node);
+  group_.run_for(1s);
+  group_.etcd_state.reset();
+  for (Node& node : group_.nodes) group_.start_node(node);
+  ASSERT_LT(group_.run_until([&] { return group_.etcd_state.has_value(); }, 5s), kNever);
+  ASSERT_EQ(group_.etcd_state->primary, "a");
+  group_.crash_node(primary_);
+  primary_.disk = old_image;
+  group_.start_node(primary_);
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+}
+
 TEST_P(CommitOnMajorityTest, NoSingleStandbyOrDiskDelaysACommit) {
   for (bool* fault :
        {&standby_.is_paused, &other_standby_.is_disk_stalled, &primary_.is_disk_stalled}) {
@@ -948,6 +1024,7 @@ TEST_P(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
     if (seed % 5 == 1) group.set_standalone_data(group.nodes.back());
     const bool is_upgraded = seed % 5 >= 3;
     group.disorder_percent = std::array{0, 3, 15}[seed % 3];
+    group.reports_unsent_requests = seed % 13 < 6;
     for (int fault_index = 0; fault_index < 40; ++fault_index) {
       if (GetParam() && fault_index % 3 == 0) injector.move_slowness();
       group.run_for(group.draw_below(group.draw_below(2) == 0 ? 100 : 2500) * 1ms);

@@ -50,15 +50,18 @@ void SimulatedGroup::set_standalone_data(Node& node) {
 void SimulatedGroup::start_node(Node& node) {
   if (node.member) return;
   node.process_id = random_() | 1;
-  GroupMemberOptions options{.name = node.name,
-                             .process_id = node.process_id,
-                             .protocol_version = node.protocol_version,
-                             .commits_on_all = node.commits_on_all.value_or(commits_on_all_),
-                             .previous_lease = node.previous_lease};
+  GroupMemberOptions options{
+      .name = node.name,
+      .process_id = node.process_id,
+      .protocol_version = node.protocol_version,
+      .commits_on_all = node.commits_on_all.value_or(commits_on_all_),
+      .previous_lease = node.previous_lease,
+      .previous_progress = node.disk.log.empty() ? GroupProgress{} : node.disk.progress};
   for (const Node& other : nodes) {
     if (!node.unconfigured_members.contains(other.name)) options.members.push_back(other.name);
   }
-  options.timing.lease = node.lease.value_or(GroupTiming::get_default_lease(options.commits_on_all));
+  options.timing.lease =
+      node.lease.value_or(GroupTiming::get_default_lease(options.commits_on_all));
   node.member = std::make_unique<GroupMember>(options, get_local_time(node));
 }
 
@@ -175,6 +178,7 @@ void SimulatedGroup::advance_node(Node& node) {
                                .sent_byte_count = node.sent_byte_count,
                                .small_reply_byte_count = node.small_reply_byte_count},
                               get_local_time(node));
+  disk.progress = node.member->get_progress();
   const Role role = node.member->get_role();
   if (role.kind != Role::Kind::kPrimary) {
     node.promoted_epoch = 0;
@@ -207,8 +211,11 @@ void SimulatedGroup::send_etcd_request(Node& node, const EtcdRequest& request) {
       node.member->receive_etcd_reply(reply, get_local_time(node));
     });
   };
-  schedule_event(GroupTiming{}.standby_timeout, [=] { answer({}); });
-  if (cut_links.contains({node.name, "etcd"})) return;
+  const bool is_lost = cut_links.contains({node.name, "etcd"});
+  const EtcdReply failure{.is_without_effect =
+                              is_lost && request.desired && reports_unsent_requests};
+  schedule_event(GroupTiming{}.standby_timeout, [=] { answer(failure); });
+  if (is_lost) return;
   // A request can take effect after its timeout, and after its process has ended.
   schedule_event(etcd_request_delay + draw_delay() + draw_delay(), [=, this, &node] {
     if (request.desired && request.expected == etcd_state) {

@@ -22,6 +22,7 @@ class SimulatedGroup {
     size_t durable_count = 0;
     bool is_old_image = false;
     bool is_standalone = false;
+    GroupProgress progress;
   };
   struct Node {
     std::string name;
@@ -84,7 +85,8 @@ class SimulatedGroup {
   /// The percentage of messages that are lost, duplicated, or delayed by up to three leases.
   uint64_t disorder_percent = 0;
   Duration etcd_request_delay{};
-  bool is_etcd_restored = false;  ///< Its voters may then lack acknowledged entries.
+  bool reports_unsent_requests = false;  ///< As `EtcdReply::is_without_effect`.
+  bool is_etcd_restored = false;         ///< Its voters may then lack acknowledged entries.
   /// A message that finds its recipient paused is tried again after less than this.
   uint64_t redelivery_milliseconds = 200;
   /// Batches of these nodes do not arrive, unlike their heartbeats.

@@ -172,7 +172,6 @@ size_t TestGroup::wait_until_in_sync() {
         std::chrono::steady_clock::now() - start_time);
     const AdminJson members = get_status(index).value("members", AdminJson::array());
     return std::count_if(members.begin(), members.end(), [&](const AdminJson& member) {
-             // 0.4.0 reports no lag, and commits on all members.
              return member["in_sync"] == true && member["reachable"] == true &&
                     member.value("lag_milliseconds", AdminJson(0)) <= max_lag.count();
            }) == kMemberCount;

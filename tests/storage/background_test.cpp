@@ -114,7 +114,7 @@ TEST(PrefetchTest, ARepairDelaysNoOtherColdRead) {
   disk->evict_cache();
   std::atomic<uint64_t> intact_count = 0;
   std::atomic<uint64_t> failed_count = 0;
-  store->set_repair_source([&](std::string_view) -> IoResult<std::string> {
+  store->set_repair_source([&](std::string_view, size_t&) -> IoResult<std::string> {
     EXPECT_TRUE(wait_until([&] { return intact_count == kRecordCount - 1; }));
     return make_io_error(IoErrorKind::kIo, "timeout");
   });

@@ -65,8 +65,9 @@ class DamageTest : public testing::Test {
   }
 
   void use_standby_for_repairs() {
-    get_store().set_repair_source(
-        [&](std::string_view request) { return standby_.store->read_repair_data(request); });
+    get_store().set_repair_source([&](std::string_view request, size_t&) {
+      return standby_.store->read_repair_data(request);
+    });
   }
 
   /// Reads as a server does.
@@ -303,7 +304,7 @@ TEST_F(DamageTest, DamageIsNeverCopied) {
             IoErrorKind::kCorrupt);
   EXPECT_EQ(read_range(*replica.store, file_id_, 10 * kBlockSize, kBlockSize), make_record(10));
   replica.store->set_repair_source(
-      [&](std::string_view request) { return standby_.store->read_repair_data(request); });
+      [&](std::string_view request, size_t&) { return standby_.store->read_repair_data(request); });
   unwrap(replica.store->read_file_blocking(file_id_, 9 * kBlockSize, data));
   EXPECT_EQ(data, make_record(9));
 }
@@ -356,16 +357,18 @@ TEST(RandomDamageTest, AReplicaRepairsHistoriesWhileTheirFilesChange) {
     copy_snapshot(primary, standby);
     StoreModel model;
     bool is_disturbed = false;
-    primary.store->set_repair_source([&](std::string_view request) -> IoResult<std::string> {
-      if (is_disturbed) {
-        // Not all tasks: the scrub would wait for this repair.
-        workload.mutate(*primary.store, model);
-        unwrap(primary.store->write_checkpoint());
-        copy_batches(primary, standby);
-      }
-      if (is_disturbed && workload.draw(8) == 0) return make_io_error(IoErrorKind::kIo, "timeout");
-      return standby.store->read_repair_data(request);
-    });
+    primary.store->set_repair_source(
+        [&](std::string_view request, size_t&) -> IoResult<std::string> {
+          if (is_disturbed) {
+            // Not all tasks: the scrub would wait for this repair.
+            workload.mutate(*primary.store, model);
+            unwrap(primary.store->write_checkpoint());
+            copy_batches(primary, standby);
+          }
+          if (is_disturbed && workload.draw(8) == 0)
+            return make_io_error(IoErrorKind::kIo, "timeout");
+          return standby.store->read_repair_data(request);
+        });
     for (int round = 0; round < 3 && !HasFailure(); ++round) {
       for (int count = 0; count < 120; ++count) {
         workload.mutate(*primary.store, model);
@@ -439,8 +442,9 @@ TEST(RandomDamageTest, AReplicaRepairsAnyBlocksOfThePool) {
     Node standby{2};
     unwrap(primary.store->promote(1));
     copy_snapshot(primary, standby);
-    primary.store->set_repair_source(
-        [&](std::string_view request) { return standby.store->read_repair_data(request); });
+    primary.store->set_repair_source([&](std::string_view request, size_t&) {
+      return standby.store->read_repair_data(request);
+    });
     StoreModel model;
     for (int count = 1; count <= 200; ++count) {
       workload.mutate(*primary.store, model);

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace rangefs {
 
@@ -11,7 +12,12 @@ void CommitTracker::record_local_position(uint64_t position) {
 }
 
 void CommitTracker::record_proposal(const GroupState& state) {
-  if (std::ranges::count(proposed_states_, state) == 0) proposed_states_.push_back(state);
+  is_last_proposal_new_ = std::ranges::count(proposed_states_, state) == 0;
+  if (is_last_proposal_new_) proposed_states_.push_back(state);
+}
+
+void CommitTracker::withdraw_last_proposal() {
+  if (std::exchange(is_last_proposal_new_, false) && has_proposals()) proposed_states_.pop_back();
 }
 
 CommitTracker::Quorum CommitTracker::compute_quorum(const GroupView& view,

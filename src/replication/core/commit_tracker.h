@@ -15,6 +15,8 @@ class CommitTracker {
   void record_local_position(uint64_t position);
   void set_planned_state(std::optional<GroupState> state) { planned_state_ = std::move(state); }
   void record_proposal(const GroupState& state);
+  /// The request of the last `record_proposal` cannot take effect. An earlier one still can.
+  void withdraw_last_proposal();
   /// Call it for a newer state. Each proposal compared with an older version, so it has either
   /// succeeded or never will.
   void settle_proposals() { proposed_states_.clear(); }
@@ -73,6 +75,7 @@ class CommitTracker {
   TimePoint commit_time_;
   std::optional<GroupState> planned_state_;
   std::vector<GroupState> proposed_states_;
+  bool is_last_proposal_new_ = false;
 };
 
 }  // namespace rangefs

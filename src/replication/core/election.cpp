@@ -2,17 +2,18 @@
 
 #include <algorithm>
 
+#include "storage/epoch_id.h"
+
 namespace rangefs {
 namespace {
-
-constexpr Epoch kMinSkippedEpochCount = 4096;
 
 /// Without a state in etcd, nothing records the epochs that followed `disk.tail` on copies that are
 /// absent. Backups, clients and a member that returns may still hold their positions. The random
 /// part separates two groups that start from the same copy.
-Epoch select_first_epoch(const DiskState& disk, uint64_t random_value) {
+Epoch select_first_epoch(const DiskState& disk, Epoch last_known_epoch, uint64_t random_value) {
   if (disk.is_empty()) return 1;
-  return disk.tail.epoch + kMinSkippedEpochCount + random_value % kMinSkippedEpochCount;
+  return std::max(disk.tail.epoch, last_known_epoch) + kMinSkippedEpochCount +
+         random_value % kMinSkippedEpochCount;
 }
 
 }  // namespace
@@ -22,8 +23,9 @@ std::optional<GroupState> Election::plan_bootstrap() const {
       !view_.disk.accepts_store(view_.disk.store_id))
     return std::nullopt;
   uint32_t log_protocol_version = view_.options.protocol_version;
+  Epoch last_known_epoch = view_.progress.epoch;
   // Any member might hold the only copy of the data, so all of them must report.
-  for (const std::string& name : view_.options.members) {
+  for (const std::string& name : view_.members) {
     if (name == view_.options.name) continue;
     const Heartbeat* peer = view_.find_reachable_peer(name, now_);
     if (peer == nullptr || !peer->disk.is_ready || peer->disk.is_damaged) return std::nullopt;
@@ -38,19 +40,22 @@ std::optional<GroupState> Election::plan_bootstrap() const {
         std::tie(disk.tail, view_.options.name) > std::tie(view_.disk.tail, name)) {
       return std::nullopt;
     }
+    last_known_epoch = std::max(last_known_epoch, peer->progress.epoch);
     // A version that holds the same log can apply all its rows.
     if (disk.tail == view_.disk.tail) {
       log_protocol_version = std::min(log_protocol_version, peer->protocol_version);
     }
   }
-  return GroupState{.version = 1,
-                    .epoch = select_first_epoch(view_.disk, view_.options.process_id),
-                    .primary = view_.options.name,
-                    .primary_process_id = view_.options.process_id,
-                    .store_id = view_.disk.store_id,
-                    .in_sync = {{view_.options.name, view_.disk.disk_id}},
-                    .is_single_copy = view_.disk.is_standalone,
-                    .log_protocol_version = log_protocol_version};
+  return GroupState{
+      .version = 1,
+      .epoch = select_first_epoch(view_.disk, last_known_epoch, view_.options.process_id),
+      .primary = view_.options.name,
+      .primary_process_id = view_.options.process_id,
+      .store_id = view_.disk.store_id,
+      .in_sync = {{view_.options.name, view_.disk.disk_id}},
+      .is_single_copy = view_.disk.is_standalone,
+      .min_commit_position = view_.disk.durable_position,
+      .log_protocol_version = log_protocol_version};
 }
 
 const Heartbeat* Election::find_longer_log() const {
@@ -84,6 +89,10 @@ const Heartbeat* Election::find_better_candidate() const {
            .ends_earlier_epochs(state)) {
     return nullptr;
   }
+  if (!state.commits_on_majority && !view_.is_disk_verified &&
+      !has_complete_witness(VoteCount::Purpose::kRelease)) {
+    return nullptr;
+  }
   const Heartbeat* longest = find_longer_log();
   return longest != nullptr && longest->state && longest->state->epoch == state.epoch ? longest
                                                                                       : nullptr;
@@ -115,7 +124,7 @@ std::optional<GroupState> Election::plan_claim() const {
   }
   std::vector<Replica> in_sync = {{view_.options.name, view_.disk.disk_id}};
   bool has_reachable_peer = false;
-  for (const std::string& name : view_.options.members) {
+  for (const std::string& name : view_.members) {
     const Heartbeat* peer = view_.find_reachable_peer(name, now_);
     if (peer == nullptr) continue;
     has_reachable_peer = true;
@@ -148,12 +157,13 @@ bool Election::lacks_recorded_commits() const {
   const Heartbeat* longest = find_longer_log();
   return is_log_confirmed(VoteCount::Purpose::kClaim) &&
          (longest != nullptr ? longest->disk : view_.disk).tail.position <
-             view_.state->min_commit_position;
+             view_.get_proven_commit_position(now_);
 }
 
 bool Election::is_log_confirmed(VoteCount::Purpose purpose) const {
-  if (view_.has_peer_of_later_epoch(now_)) return false;
-  if (!view_.state->commits_on_majority) return view_.is_disk_verified || has_complete_witness();
+  if (view_.is_state_outdated(now_)) return false;
+  if (!view_.state->commits_on_majority)
+    return view_.is_disk_verified || has_complete_witness(purpose);
   if (reaches_final_commit(view_.state->epoch - (purpose == VoteCount::Purpose::kClaim ? 0 : 1))) {
     return true;
   }
@@ -168,18 +178,22 @@ bool Election::reaches_final_commit(Epoch epoch) const {
 
 // A restarted process cannot tell whether its disk was restored from an older image. It compares
 // its log with a verified replica, or else with the whole in-sync set, as they were after the last
-// commit could have happened. A replica that is no longer configured counts as replaced.
-bool Election::has_complete_witness() const {
+// commit could have happened. An image may also have forgotten a promise, so the witnesses must
+// have ended theirs.
+bool Election::has_complete_witness(VoteCount::Purpose purpose) const {
   bool has_verified_witness = false;
   bool have_all_reported = true;
   for (const Replica& replica : view_.state->in_sync) {
-    if (replica.name == view_.options.name || !view_.is_configured(replica.name)) continue;
+    if (replica.name == view_.options.name) continue;
     const Heartbeat* peer = view_.find_reachable_peer(replica.name, now_);
     if (peer == nullptr || peer->echo_time < promise_.get_election_time() || !peer->disk.is_ready) {
       have_all_reported = false;
     } else if (view_.is_in_sync(replica.name, peer->disk)) {
-      if (peer->disk.tail > view_.disk.tail) return false;
-      has_verified_witness |= peer->is_disk_verified;
+      if (purpose != VoteCount::Purpose::kRelease && peer->disk.tail > view_.disk.tail)
+        return false;
+      const bool has_reported = VoteCount::has_ended_promise(view_, promise_, purpose, *peer);
+      have_all_reported &= has_reported;
+      has_verified_witness |= has_reported && peer->is_disk_verified;
     }
   }
   return has_verified_witness || have_all_reported;
@@ -196,22 +210,23 @@ bool Election::may_promote() const {
   if (!is_elected() || now_ < promise_.get_election_time()) return false;
   if (view_.state->is_single_copy) return true;
   // Under that lease, an entry can commit that only an earlier process has acknowledged.
-  if (!is_log_confirmed(VoteCount::Purpose::kPromotion)) return false;
+  if (!is_log_confirmed(VoteCount::Purpose::kPromotion) ||
+      view_.disk.tail.position < view_.get_proven_commit_position(now_)) {
+    return false;
+  }
   // The epoch record makes every longer log diverge, and an in-sync replica cannot be overwritten.
   // So it is written only once a member that has left the previous epoch is able to follow.
-  return std::any_of(
-      view_.options.members.begin(), view_.options.members.end(), [&](const auto& name) {
-        const Heartbeat* peer = view_.find_reachable_peer(name, now_);
-        if (peer == nullptr || !peer->state || peer->state->epoch != view_.state->epoch)
-          return false;
-        const DiskState& disk = peer->disk;
-        if (view_.is_in_sync(name, disk)) {
-          return disk.tail <= view_.disk.tail ||
-                 (!peer->is_disk_verified && reaches_final_commit(view_.state->epoch - 1));
-        }
-        return disk.is_ready && !disk.is_standalone && disk.accepts_store(view_.state->store_id) &&
-               (disk.is_empty() || disk.store_id == view_.state->store_id);
-      });
+  return std::any_of(view_.members.begin(), view_.members.end(), [&](const auto& name) {
+    const Heartbeat* peer = view_.find_reachable_peer(name, now_);
+    if (peer == nullptr || !peer->state || peer->state->epoch != view_.state->epoch) return false;
+    const DiskState& disk = peer->disk;
+    if (view_.is_in_sync(name, disk)) {
+      return disk.tail <= view_.disk.tail ||
+             (!peer->is_disk_verified && reaches_final_commit(view_.state->epoch - 1));
+    }
+    return disk.is_ready && !disk.is_standalone && disk.accepts_store(view_.state->store_id) &&
+           (disk.is_empty() || disk.store_id == view_.state->store_id);
+  });
 }
 
 }  // namespace rangefs

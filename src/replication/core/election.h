@@ -19,7 +19,8 @@ class Election {
   [[nodiscard]] bool may_promote() const;
   /// The member for which this one, although it is elected, must release its epoch. Otherwise null.
   [[nodiscard]] const Heartbeat* find_better_candidate() const;
-  /// Whether enough voters have reported, but no log reaches `GroupState::min_commit_position`.
+  /// Whether enough voters have reported, but no log reaches a position that is known to be
+  /// committed.
   [[nodiscard]] bool lacks_recorded_commits() const;
 
  private:
@@ -29,7 +30,7 @@ class Election {
   [[nodiscard]] bool is_log_confirmed(VoteCount::Purpose purpose) const;
   /// Whether the primary of `epoch` has stepped down, and this log reaches its last commit.
   [[nodiscard]] bool reaches_final_commit(Epoch epoch) const;
-  [[nodiscard]] bool has_complete_witness() const;
+  [[nodiscard]] bool has_complete_witness(VoteCount::Purpose purpose) const;
   /// How long this member leaves the claim to a better candidate.
   [[nodiscard]] Duration get_claim_delay(const Heartbeat* longest) const;
   [[nodiscard]] bool is_elected() const;

@@ -7,11 +7,15 @@
 #include "base/check.h"
 #include "replication/core/election.h"
 #include "replication/core/unavailability.h"
+#include "storage/log_position.h"
 
 namespace rangefs {
 
 GroupMember::GroupMember(GroupMemberOptions options, TimePoint now)
-    : view_{.options = std::move(options), .resume_time = now},
+    : view_{.options = options,
+            .members = std::move(options.members),
+            .progress = options.previous_progress,
+            .resume_time = now},
       promise_(view_.options, now),
       load_(view_.options.timing.lag_tolerance / 2),
       next_heartbeat_time_(now),
@@ -46,6 +50,7 @@ GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
     }
   }
 
+  update_progress();
   GroupEffects effects;
   effects.etcd_request = view_.etcd.plan_request(view_.state, std::move(desired),
                                                  view_.is_state_confirmed, timing, now);
@@ -58,6 +63,7 @@ GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
 
 void GroupMember::update_disk(const DiskState& disk, TimePoint now) {
   if (disk.disk_id != view_.disk.disk_id) {
+    next_heartbeat_time_ = now;
     view_.is_disk_verified = false;
     step_down({}, now);  // A snapshot of the previous role began just as a claim took effect.
   }
@@ -70,6 +76,22 @@ void GroupMember::update_disk(const DiskState& disk, TimePoint now) {
       view_.disk.tail.epoch == verification_target_->epoch &&
       view_.disk.durable_position >= verification_target_->position) {
     view_.is_disk_verified = true;
+  }
+}
+
+void GroupMember::update_progress() {
+  const DiskState& disk = view_.disk;
+  if (!view_.is_state_usable() || disk.is_empty()) return;
+  GroupProgress& progress = view_.progress;
+  progress.epoch = view_.state->epoch;
+  progress.version = view_.state->version;
+  const uint64_t position =
+      std::max({view_.state->min_commit_position, disk.received_commit_position,
+                primary_ ? primary_->commits.get_committed_position(view_) : 0});
+  // The logs that end in one epoch are prefixes of each other.
+  if (get_epoch(position) == disk.tail.epoch) {
+    progress.committed_position =
+        std::max(progress.committed_position, std::min(position, disk.tail.position));
   }
 }
 
@@ -88,7 +110,8 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
                       .is_disk_verified = view_.is_disk_verified,
                       .holds_lease = may_serve() && now < get_lease_deadline(),
                       .is_state_confirmed = view_.is_state_confirmed,
-                      .final_commit = view_.final_commit};
+                      .final_commit = view_.final_commit,
+                      .progress = view_.progress};
   promise_.fill_heartbeat(heartbeat);
   if (primary_) {
     heartbeat.slow_members = list_slow_standbys(now);
@@ -97,7 +120,7 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
     heartbeat.slow_members = {view_.options.name};
   }
   std::vector<Heartbeat> heartbeats;
-  for (const std::string& name : view_.options.members) {
+  for (const std::string& name : view_.members) {
     if (name == view_.options.name) continue;
     const auto peer = view_.peers.find(name);
     heartbeat.recipient = name;
@@ -107,7 +130,7 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
     heartbeat.echo_delay = now - view_.links[name].receive_time;
     heartbeat.loss_fraction = view_.links[name].loss.get_fraction();
     heartbeat.peer_round_trip = Duration::max();
-    for (const std::string& other : view_.options.members) {
+    for (const std::string& other : view_.members) {
       if (other == name) continue;
       heartbeat.peer_round_trip =
           std::min(heartbeat.peer_round_trip, view_.get_round_trip(other, now));
@@ -119,35 +142,41 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
 
 void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
   if (heartbeat.recipient != view_.options.name || heartbeat.sender == view_.options.name ||
-      !view_.is_configured(heartbeat.sender)) {
+      !view_.is_member(heartbeat.sender)) {
     return;
   }
   if (heartbeat.echo_process_id == view_.options.process_id &&
       heartbeat.echo_sequence > heartbeat_sequence_) {
-    is_process_rolled_back_ = true;
-    primary_.reset();
+    record_process_rollback();
   }
   if (is_process_rolled_back_) return;
   Heartbeat& latest = view_.peers[heartbeat.sender];
+  GroupView::Link& link = view_.links[heartbeat.sender];
   if (latest.process_id != heartbeat.process_id) {
     next_heartbeat_time_ = now;
+    // Of two processes with one name, the member is the one that receives its heartbeats.
+    if (find_reachable_peer(heartbeat.sender, now) != nullptr &&
+        (heartbeat.echo_process_id != view_.options.process_id ||
+         heartbeat.echo_time <= latest.echo_time)) {
+      return;
+    }
+    link.process_time = now;
+    if (primary_) primary_->standbys.drop_lease(heartbeat.sender);
   } else if (heartbeat.sequence <= latest.sequence) {
     return;
   }
-  GroupView::Link& link = view_.links[heartbeat.sender];
   link.receive_time = now;
   if (heartbeat.echo_time != latest.echo_time) {
     link.round_trip = std::max(now - heartbeat.echo_time - heartbeat.echo_delay, Duration{});
   }
   latest = heartbeat;
-  // Version 5 relays a state that commits on a majority without its voters.
-  if (heartbeat.state && !heartbeat.state->in_sync.empty()) adopt_state(*heartbeat.state, now);
+  if (heartbeat.state) adopt_state(*heartbeat.state, now);
   if (view_.state) confirm_state_by_peers(now);
   if (view_.state && heartbeat.state && heartbeat.state->store_id == view_.state->store_id) {
     view_.final_commit = std::max(view_.final_commit, heartbeat.final_commit);
   }
   // An elected member waits for the echo. See VoteCount.
-  if (view_.state && view_.state->commits_on_majority && !heartbeat.is_primary &&
+  if (view_.state && !heartbeat.is_primary &&
       view_.state->primary_process_id == heartbeat.process_id &&
       echoed_epoch_ < view_.state->epoch && heartbeat.state &&
       heartbeat.state->epoch == view_.state->epoch) {
@@ -163,11 +192,24 @@ void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
       verification_target_ = heartbeat.disk.tail;
     }
   }
-  if (is_primary_of(heartbeat.lease_epoch) &&
+  if (is_primary_of(heartbeat.lease_epoch) && heartbeat.echo_time >= link.process_time &&
       primary_->standbys.record_lease({heartbeat.sender, heartbeat.disk.disk_id},
                                       heartbeat.lease_expiry, now)) {
     advance_commit_position(now);
   }
+}
+
+void GroupMember::record_later_process(TimePoint now) {
+  // The later process had to end this epoch before it could commit anything.
+  if (primary_) return;
+  view_.is_disk_verified = false;
+  verification_target_.reset();
+  next_heartbeat_time_ = now;
+}
+
+void GroupMember::record_process_rollback() {
+  is_process_rolled_back_ = true;
+  primary_.reset();
 }
 
 void GroupMember::receive_exit_notice(const ExitNotice& notice, TimePoint now) {
@@ -177,7 +219,7 @@ void GroupMember::receive_exit_notice(const ExitNotice& notice, TimePoint now) {
 // Without etcd, all the other members together know every epoch that has begun, unless one of them
 // has restarted too.
 void GroupMember::confirm_state_by_peers(TimePoint now) {
-  view_.is_state_confirmed |= std::ranges::all_of(view_.options.members, [&](const auto& name) {
+  view_.is_state_confirmed |= std::ranges::all_of(view_.members, [&](const auto& name) {
     const Heartbeat* peer = find_reachable_peer(name, now);
     return name == view_.options.name || (peer != nullptr && peer->is_state_confirmed &&
                                           peer->state && peer->state->epoch <= view_.state->epoch);
@@ -186,6 +228,7 @@ void GroupMember::confirm_state_by_peers(TimePoint now) {
 
 void GroupMember::receive_etcd_reply(const EtcdReply& reply, TimePoint now) {
   view_.etcd.receive_reply(reply, view_.state.has_value(), now);
+  if (primary_ && reply.is_without_effect) primary_->commits.withdraw_last_proposal();
   view_.is_state_confirmed |= view_.etcd.is_available();
   if (view_.etcd.is_available() && reply.state) adopt_state(*reply.state, now);
 }
@@ -198,6 +241,10 @@ void GroupMember::adopt_state(const GroupState& state, TimePoint now) {
     promise_.begin_epoch(view_, state, now);
   }
   view_.state = state;
+  view_.members = view_.options.members;
+  for (const Replica& voter : state.in_sync) {
+    if (!view_.is_member(voter.name)) view_.members.push_back(voter.name);
+  }
   next_heartbeat_time_ = now;
   if (!primary_) return;
   primary_->commits.settle_proposals();
@@ -205,7 +252,8 @@ void GroupMember::adopt_state(const GroupState& state, TimePoint now) {
 }
 
 void GroupMember::promote(TimePoint now) {
-  primary_.emplace(Primary{{view_, now}, CommitTracker{now}, SwitchoverPolicy{now}});
+  primary_.emplace(
+      Primary{{view_, now}, CommitTracker{now}, SwitchoverPolicy{now}, InSyncSetPlanner{now}});
   for (const auto& [name, peer] : view_.peers) {
     if (std::ranges::count(peer.slow_members, name) > 0) {
       primary_->standbys.get_detector().record_slow_predecessor(name, slow_handover_time_, now);
@@ -363,10 +411,9 @@ std::vector<std::string> GroupMember::list_slow_standbys(TimePoint now) const {
     return peer != nullptr && peer->is_primary ? peer->slow_members : std::vector<std::string>{};
   }
   std::vector<std::string> names;
-  std::ranges::copy_if(view_.options.members, std::back_inserter(names),
-                       [&](const std::string& name) {
-                         return primary_->standbys.get_detector().is_standby_slow(name);
-                       });
+  std::ranges::copy_if(view_.members, std::back_inserter(names), [&](const std::string& name) {
+    return primary_->standbys.get_detector().is_standby_slow(name);
+  });
   return names;
 }
 

@@ -64,6 +64,12 @@ class GroupMember {
   void set_etcd_write_refusal(std::string reason) {
     view_.etcd.set_write_refusal(std::move(reason));
   }
+  /// etcd shows that this process was restored with its memory. See `is_process_rolled_back`.
+  void record_process_rollback();
+  /// etcd shows that another process has run on this disk since this one started.
+  void record_later_process(TimePoint now);
+  /// Following the primary would discard entries that may be committed. Lasts until a restart.
+  void record_conflicting_log() { view_.has_conflicting_log = true; }
   /// The driver records each interval of its timer here.
   [[nodiscard]] ProcessLoad& get_process_load() { return load_; }
   /// Likewise for the log stream to or from member `name`.
@@ -139,6 +145,10 @@ class GroupMember {
   [[nodiscard]] TimePoint get_lease_deadline() const;
 
   [[nodiscard]] const std::optional<GroupState>& get_state() const { return view_.state; }
+  /// The driver stores it whenever its `epoch` or `version` changes.
+  [[nodiscard]] const GroupProgress& get_progress() const { return view_.progress; }
+  /// See `GroupView::members`.
+  [[nodiscard]] const std::vector<std::string>& get_members() const { return view_.members; }
   [[nodiscard]] bool is_etcd_available() const { return view_.etcd.is_available(); }
   /// See Heartbeat.
   [[nodiscard]] bool is_disk_verified() const { return view_.is_disk_verified; }
@@ -180,6 +190,7 @@ class GroupMember {
   };
 
   void update_disk(const DiskState& disk, TimePoint now);
+  void update_progress();
   void adopt_state(const GroupState& state, TimePoint now);
   void confirm_state_by_peers(TimePoint now);
   [[nodiscard]] std::vector<Heartbeat> make_heartbeats(TimePoint now);

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "base/time.h"
+#include "replication/core/group_types.h"
 
 namespace rangefs {
 
@@ -50,6 +50,7 @@ struct GroupMemberOptions {
   /// only if those waits matter more. See journal/design/replication/commit-on-all-by-default.md.
   bool commits_on_all = true;
   Duration previous_lease{};  ///< The longest that an earlier process may still have outstanding.
+  GroupProgress previous_progress;  ///< As an earlier process has stored it.
 };
 
 }  // namespace rangefs

@@ -58,6 +58,19 @@ struct GroupState {
   }
 };
 
+/// What a member remembers across restarts, against an etcd or other copies that are rolled back.
+/// Each field is a lower bound, and never decreases in one history of a store.
+struct GroupProgress {
+  Epoch epoch = 0;  ///< These two are of the latest GroupState.
+  uint64_t version = 0;
+  uint64_t committed_position = 0;  ///< This member's log has had it.
+  bool operator==(const GroupProgress&) const = default;
+
+  [[nodiscard]] bool is_later_than(const GroupState& state) const {
+    return epoch != state.epoch ? epoch > state.epoch : version > state.version;
+  }
+};
+
 /// How far the standbys' acknowledgements commit the primary's log.
 struct CommitPositions {
   uint64_t with_local_disk = 0;     ///< Committed once it is durable on the primary's disk too.
@@ -95,6 +108,7 @@ struct DiskState {
   uint64_t reply_byte_count = 0;  ///< Sent to clients in large replies; not in heartbeats.
   /// Likewise for the other replies.
   uint64_t small_reply_byte_count = 0;
+  uint64_t received_commit_position = 0;  ///< Of the last batch of a primary; not in heartbeats.
 
   [[nodiscard]] bool is_empty() const { return tail.position == 0; }
   /// Empty if the disk has no data.
@@ -150,10 +164,12 @@ struct Heartbeat {
   bool is_disk_verified = false;   ///< The disk is known not to be an older image of itself.
   bool holds_lease = false;        ///< The sender may reply to clients at `send_time`.
   bool is_promising = true;        ///< Some primary may still count on a lease from the sender.
-  bool is_state_confirmed = true;  ///< See GroupView. Version 5 does not say.
+  bool is_state_confirmed = true;  ///< See GroupView.
   LogTail final_commit;            ///< See GroupView.
   /// From a primary: for how long each member has lacked a committed entry.
   std::map<std::string, Duration> lags;
+  GroupProgress progress;      ///< Of the store on `disk`.
+  std::string sender_address;  ///< For a recipient whose configuration lacks the sender.
 };
 
 /// The process `process_id` has served as the primary of `epoch`, and will never again reply or
@@ -173,6 +189,7 @@ struct EtcdRequest {
 struct EtcdReply {
   bool is_available = false;        ///< If false, a compare-and-swap may still take effect later.
   std::optional<GroupState> state;  ///< The value after the request.
+  bool is_without_effect = false;   ///< A compare-and-swap has failed, and cannot take effect.
 };
 
 }  // namespace rangefs

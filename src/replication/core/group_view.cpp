@@ -20,8 +20,13 @@ bool GroupView::is_configured(const std::string& name) const {
   return std::ranges::count(options.members, name) > 0;
 }
 
+bool GroupView::is_member(const std::string& name) const {
+  return std::ranges::count(members, name) > 0;
+}
+
 bool GroupView::is_state_usable() const {
   if (!state || !is_state_confirmed || state->epoch < disk.tail.epoch) return false;
+  if (has_conflicting_log || progress.is_later_than(*state)) return false;
   if (disk.is_standalone) return is_in_sync(options.name, disk);
   return !disk.holds_other_store(state->store_id) && disk.accepts_store(state->store_id);
 }
@@ -43,13 +48,28 @@ bool GroupView::is_in_sync(const std::string& name, const DiskState& member_disk
          std::count(in_sync.begin(), in_sync.end(), Replica{name, member_disk.disk_id}) > 0;
 }
 
-// Every epoch is claimed in etcd first. So `state` is outdated, and with it the in-sync set.
-bool GroupView::has_peer_of_later_epoch(TimePoint now) const {
-  return std::ranges::any_of(options.members, [&](const std::string& name) {
+// Every epoch is claimed in etcd first, so a log of a later epoch is proof too.
+bool GroupView::is_state_outdated(TimePoint now) const {
+  return progress.is_later_than(*state) ||
+         std::ranges::any_of(members, [&](const std::string& name) {
+           const Heartbeat* peer = find_reachable_peer(name, now);
+           return peer != nullptr && !peer->disk.is_standalone &&
+                  peer->disk.store_id == state->store_id &&
+                  (peer->disk.tail.epoch > state->epoch || peer->progress.is_later_than(*state));
+         });
+}
+
+uint64_t GroupView::get_proven_commit_position(TimePoint now) const {
+  // By deleting etcd's key, an administrator has chosen the longest log that is left.
+  if (state->in_sync.size() < 2) return state->min_commit_position;
+  uint64_t position = std::max(state->min_commit_position, progress.committed_position);
+  for (const std::string& name : members) {
     const Heartbeat* peer = find_reachable_peer(name, now);
-    return peer != nullptr && !peer->disk.is_standalone && peer->disk.store_id == state->store_id &&
-           peer->disk.tail.epoch > state->epoch;
-  });
+    if (peer == nullptr || peer->disk.is_standalone || peer->disk.store_id != state->store_id)
+      continue;
+    position = std::max(position, peer->progress.committed_position);
+  }
+  return position;
 }
 
 bool GroupView::may_stream_to(uint32_t protocol_version) const {

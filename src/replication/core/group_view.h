@@ -12,11 +12,16 @@ namespace rangefs {
 struct GroupView {
   struct Link {
     TimePoint receive_time;  ///< Of the latest heartbeat.
+    TimePoint process_time;  ///< When the first heartbeat of the current process arrived.
     Duration round_trip{};
     PacketLoss loss;
   };
 
   GroupMemberOptions options;
+  /// The configured members, and the other voters of `state`. Configurations differ while members
+  /// are added or removed, and a voter's copy counts until `state` drops it.
+  std::vector<std::string> members;
+  GroupProgress progress;
   DiskState disk;
   std::optional<GroupState> state;
   std::map<std::string, Heartbeat> peers;  ///< The latest heartbeat of each.
@@ -26,6 +31,8 @@ struct GroupView {
   bool is_state_confirmed = false;
   /// The disk is known not to be an older image of itself.
   bool is_disk_verified = false;
+  /// The log has entries that may be committed, and that the primary lacks. The member stays out.
+  bool has_conflicting_log = false;
   /// The primary of that epoch has stepped down, and no entry after that position was committed.
   LogTail final_commit;
   TimePoint resume_time;  ///< When this process last resumed from a stall.
@@ -35,6 +42,7 @@ struct GroupView {
   /// Duration::max() if `name` is unreachable.
   [[nodiscard]] Duration get_round_trip(const std::string& name, TimePoint now) const;
   [[nodiscard]] bool is_configured(const std::string& name) const;
+  [[nodiscard]] bool is_member(const std::string& name) const;
   /// Whether this member may act on `state`: it is current, and fits the disk.
   [[nodiscard]] bool is_state_usable() const;
   [[nodiscard]] uint32_t get_protocol_version(const std::string& name) const;
@@ -43,7 +51,10 @@ struct GroupView {
   // These require a `state`.
 
   [[nodiscard]] bool is_in_sync(const std::string& name, const DiskState& member_disk) const;
-  [[nodiscard]] bool has_peer_of_later_epoch(TimePoint now) const;
+  /// Whether this member or a reachable one has seen a later state, as after a restore of etcd.
+  [[nodiscard]] bool is_state_outdated(TimePoint now) const;
+  /// The highest position that `state`, this member or a reachable one knows to be committed.
+  [[nodiscard]] uint64_t get_proven_commit_position(TimePoint now) const;
   /// Whether a member of `protocol_version` understands the log of this member as primary.
   [[nodiscard]] bool may_stream_to(uint32_t protocol_version) const;
 };

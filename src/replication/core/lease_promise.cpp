@@ -85,7 +85,9 @@ void LeasePromise::expire_previous_lease(const GroupView& view, TimePoint now) {
       view.is_state_usable() && (released_epoch_ == view.state->epoch ||
                                  (non_primary_members_.contains(view.state->primary) &&
                                   (view.disk.tail.epoch == view.state->epoch ||
-                                   non_primary_members_.size() == view.options.members.size())));
+                                   std::ranges::all_of(view.members, [&](const std::string& name) {
+                                     return non_primary_members_.contains(name);
+                                   }))));
   if (!has_no_holder && now < *previous_lease_expiry_) return;
   previous_lease_expiry_.reset();
   election_not_before_ = std::min(election_not_before_, now + view.options.timing.lease);

@@ -33,6 +33,12 @@ bool StandbyTable::record_lease(const Replica& replica, TimePoint lease_expiry, 
   return true;
 }
 
+void StandbyTable::drop_lease(const std::string& name) {
+  if (const auto entry = standbys_.find(name); entry != standbys_.end()) {
+    entry->second.lease_expiry = TimePoint::min();
+  }
+}
+
 void StandbyTable::record_stream_failure(const std::string& name) {
   if (const auto entry = standbys_.find(name); entry != standbys_.end()) {
     entry->second.has_stream_failed = true;

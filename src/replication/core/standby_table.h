@@ -26,6 +26,8 @@ class StandbyTable {
   void record_acknowledgement(const Replica& replica, uint64_t position, TimePoint now);
   /// Returns whether that extends the lease from `replica`.
   bool record_lease(const Replica& replica, TimePoint lease_expiry, TimePoint now);
+  /// `name` has a new process, whose disk may be an image that does not remember the promise.
+  void drop_lease(const std::string& name);
   void record_stream_failure(const std::string& name);
   /// Measures the lag of each standby that has reached its target, and sets the next target.
   void update_targets(const GroupView& view, uint64_t epoch_start, TimePoint now);

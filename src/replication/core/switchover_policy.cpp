@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "replication/core/in_sync_set.h"
+
 namespace rangefs {
 namespace {
 
@@ -40,7 +42,7 @@ std::optional<std::string> find_starved_standby(const GroupView& view, const Com
   std::optional<std::string> successor;
   size_t starved_count = 0;
   bool has_other_standby = false;  // That the successor reaches, even if this member does not.
-  for (const std::string& name : view.options.members) {
+  for (const std::string& name : view.members) {
     const Heartbeat* peer = view.find_reachable_peer(name, now);
     if (peer == nullptr || peer->disk.is_empty() || peer->disk.is_out_of_space ||
         peer->disk.durable_position < peer->disk.tail.position ||
@@ -64,8 +66,15 @@ tl::expected<std::string, std::string> select_successor(const GroupView& view,
   if (std::string fault = view.etcd.describe_fault(); !fault.empty()) {
     return tl::make_unexpected(std::move(fault));
   }
+  const auto has_etcd = [&](const Replica& replica) {
+    const Heartbeat* peer = view.find_reachable_peer(replica.name, now);
+    return peer != nullptr && peer->is_etcd_available;
+  };
+  // A standby of a later version than another could not serve.
   const auto get_rank = [&](const Replica& replica) {
     return std::tuple{-int64_t{view.get_protocol_version(replica.name)},
+                      has_etcd(replica),
+                      view.is_configured(replica.name),
                       has_free_space(view, replica.name),
                       !standbys.get_detector().is_standby_slow(replica.name),
                       standbys.find_standby(replica)->acknowledged_position};
@@ -81,15 +90,18 @@ tl::expected<std::string, std::string> select_successor(const GroupView& view,
     return tl::make_unexpected(name.empty() ? "no standby is in sync"
                                             : fmt::format("{} is not an in-sync standby", name));
   }
-  const Heartbeat* peer = view.find_reachable_peer(successor->name, now);
-  if (peer == nullptr || !peer->is_etcd_available) {
+  if (!has_etcd(*successor)) {
     return tl::make_unexpected(fmt::format("{} cannot reach etcd", successor->name));
   }
   return successor->name;
 }
 
 SwitchoverPolicy::SwitchoverPolicy(TimePoint now)
-    : disk_progress_time_(now), disk_parity_time_(now), serving_time_(now), free_space_time_(now) {}
+    : disk_progress_time_(now),
+      disk_parity_time_(now),
+      serving_time_(now),
+      free_space_time_(now),
+      join_wait_time_(now) {}
 
 void SwitchoverPolicy::request_switchover(const std::string& successor, TimePoint deadline) {
   requested_successor_ = successor;
@@ -103,6 +115,10 @@ std::optional<SwitchoverPolicy::Decision> SwitchoverPolicy::plan_switchover(
   if (!is_disk_behind_standbys(view, standbys, now)) disk_parity_time_ = now;
   if (!view.disk.is_out_of_space) free_space_time_ = now;
   if (commits.may_serve() && now < commits.get_lease_deadline(view, standbys)) serving_time_ = now;
+  if (view.etcd.is_available() || !has_waiting_standby(view, standbys, now) ||
+      !select_successor(view, standbys, {}, now)) {
+    join_wait_time_ = now;
+  }
   if (standbys.get_detector().is_primary_slow() && planned_successor_.empty()) {
     if (auto successor = select_successor(view, standbys, {}, now)) {
       planned_successor_ = std::move(*successor);
@@ -141,6 +157,9 @@ std::string_view SwitchoverPolicy::find_switchover_reason(const GroupView& view,
                            have_two_standbys_space(view, standbys, now);
   if (is_disk_stalled) return "its disk has stalled";
   if (needs_etcd) return "it cannot commit, and cannot reach etcd";
+  if (now - std::max(join_wait_time_, view.resume_time) > 2 * timing.get_stall_timeout()) {
+    return "a member waits to become a voter, and it cannot reach etcd";
+  }
   if (exceeds_standby_version) return "a standby runs an earlier release";
   if (needs_space) return "its disk is full";
   return now >= switchover_deadline_ ? "a planned handover has timed out" : "";

@@ -41,6 +41,8 @@ class SwitchoverPolicy {
   TimePoint disk_parity_time_;  ///< When this disk last progressed, or kept up with the standbys.
   TimePoint serving_time_;      ///< When this primary last held the lease.
   TimePoint free_space_time_;   ///< When this disk last had free space.
+  TimePoint
+      join_wait_time_;  ///< Since when a standby has waited to join, which a successor allows.
   std::string planned_successor_;
   std::string requested_successor_;
   TimePoint switchover_deadline_ = TimePoint::max();

@@ -9,6 +9,12 @@
 namespace rangefs {
 namespace {
 
+constexpr const char* kConflictingLogMessage =
+    "this data directory may have acknowledged writes that the primary lacks, because the group "
+    "has "
+    "continued from an earlier copy; stop this member, save its files with `rangefs export`, and "
+    "start it with an empty data directory";
+
 std::string describe_expected_store(const std::string& name, const DiskState& disk) {
   return fmt::format(
       "member {} had the store {}, which its data directory lacks; mount its data disk, or delete "
@@ -24,7 +30,7 @@ std::string explain_missing_votes(const GroupView& view, const LeasePromise& pro
   const auto votes = VoteCount::count_votes(view, promise, VoteCount::Purpose::kClaim, now);
   if (votes.replaced_count >= state.get_quorum_size()) {
     return fmt::format(
-        "{} of the {} voters have lost their data or left the configuration, so this copy may lack "
+        "{} of the {} voters have lost their data, so this copy may lack "
         "the last writes; to continue with it, stop all members, delete the group's etcd key, and "
         "start all members",
         votes.replaced_count, state.in_sync.size());
@@ -48,7 +54,7 @@ std::string explain_unavailability(const GroupView& view, const LeasePromise& pr
   std::vector<std::string> unreachable;
   std::vector<std::string> with_store;
   std::string absent_store_reason;
-  for (const std::string& name : view.options.members) {
+  for (const std::string& name : view.members) {
     const Heartbeat* peer = view.find_reachable_peer(name, now);
     if (name != view.options.name && peer == nullptr) {
       unreachable.push_back(name);
@@ -88,6 +94,8 @@ std::string explain_unavailability(const GroupView& view, const LeasePromise& pr
     return fmt::format("etcd has epoch {}, but the log has epoch {}", view.state->epoch,
                        view.disk.tail.epoch);
   }
+  if (view.progress.is_later_than(*view.state)) return kOutdatedKeyMessage;
+  if (view.has_conflicting_log) return kConflictingLogMessage;
   const bool is_primary = commits != nullptr;
   const bool has_primary = !is_primary && now < promise.get_election_time();
   if ((is_primary && now < commits->get_lease_deadline(view, *standbys)) ||
@@ -95,8 +103,8 @@ std::string explain_unavailability(const GroupView& view, const LeasePromise& pr
     return {};
   }
   if (std::string fault = view.etcd.describe_fault(); !fault.empty()) return fault;
-  if (view.has_peer_of_later_epoch(now)) return kOutdatedKeyMessage;
-  for (const std::string& name : view.options.members) {
+  if (view.is_state_outdated(now)) return kOutdatedKeyMessage;
+  for (const std::string& name : view.members) {
     const Heartbeat* peer = view.find_reachable_peer(name, now);
     if (name == view.options.name ? view.disk.lacks_snapshot_space
                                   : peer != nullptr && peer->disk.lacks_snapshot_space) {
@@ -116,12 +124,12 @@ std::string explain_unavailability(const GroupView& view, const LeasePromise& pr
     return fmt::format("the primary {} does not hold its lease", view.state->primary);
   // A voter may only have lagged, unless the others have no more than it has.
   if (view.is_in_sync(view.options.name, view.disk) &&
-      view.disk.tail.position < view.state->min_commit_position &&
+      view.disk.tail.position < view.get_proven_commit_position(now) &&
       (!view.state->commits_on_majority || Election(view, promise, now).lacks_recorded_commits())) {
     return "this data directory lacks committed entries, so it is an older image; waiting for a "
            "member that has them";
   }
-  for (const std::string& name : view.options.members) {
+  for (const std::string& name : view.members) {
     const Heartbeat* peer = view.find_reachable_peer(name, now);
     if (is_primary && peer != nullptr && !view.may_stream_to(peer->protocol_version)) {
       return fmt::format("waiting for a standby; {0} runs an earlier version, so upgrade {0}",
@@ -143,6 +151,16 @@ std::string explain_unavailability(const GroupView& view, const LeasePromise& pr
   std::ranges::copy_if(unreachable, std::back_inserter(missing), [&](const std::string& name) {
     return std::ranges::count(view.state->in_sync, name, &Replica::name) > 0;
   });
+  std::vector<std::string> unconfigured;
+  std::ranges::remove_copy_if(missing, std::back_inserter(unconfigured),
+                              [&](const std::string& name) { return view.is_configured(name); });
+  if (!is_primary && !unconfigured.empty()) {
+    return fmt::format(
+        "waiting for a primary; the unreachable members [{}] are voters, although group.toml lacks "
+        "them, and may have the last writes; start them with the previous group.toml, and with an "
+        "empty data directory if one has lost its disk",
+        fmt::join(unconfigured, ", "));
+  }
   if (std::string reason = explain_missing_votes(view, promise, missing, now);
       !is_primary && !reason.empty()) {
     return reason;

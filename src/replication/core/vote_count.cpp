@@ -8,15 +8,16 @@ size_t get_blocking_size(const GroupState& state) {
   return state.in_sync.size() - state.get_quorum_size() + 1;
 }
 
+}  // namespace
+
 // The echo shows that the sender was alive after the candidate had learned of the epoch. A later
 // process of that voter can therefore confirm no earlier state.
-bool has_left_previous_epoch(const GroupView& view, const LeasePromise& promise,
-                             const Heartbeat& peer) {
-  return peer.state && peer.state->epoch == view.state->epoch &&
-         peer.echo_time >= promise.get_epoch_time();
+bool VoteCount::has_ended_promise(const GroupView& view, const LeasePromise& promise,
+                                  Purpose purpose, const Heartbeat& peer) {
+  if (peer.is_primary || peer.is_promising) return false;
+  return purpose == Purpose::kClaim || (peer.state && peer.state->epoch == view.state->epoch &&
+                                        peer.echo_time >= promise.get_epoch_time());
 }
-
-}  // namespace
 
 VoteCount VoteCount::count_votes(const GroupView& view, const LeasePromise& promise,
                                  Purpose purpose, TimePoint now) {
@@ -25,12 +26,11 @@ VoteCount VoteCount::count_votes(const GroupView& view, const LeasePromise& prom
     if (voter.name == view.options.name) continue;
     const Heartbeat* peer = view.find_reachable_peer(voter.name, now);
     const bool is_ready = peer != nullptr && peer->disk.is_ready;
-    if (!view.is_configured(voter.name) || (is_ready && !view.is_in_sync(voter.name, peer->disk))) {
+    if (is_ready && !view.is_in_sync(voter.name, peer->disk)) {
       ++count.replaced_count;
       continue;
     }
-    if (!is_ready || peer->is_primary || peer->is_promising) continue;
-    if (purpose != Purpose::kClaim && !has_left_previous_epoch(view, promise, *peer)) continue;
+    if (!is_ready || !has_ended_promise(view, promise, purpose, *peer)) continue;
     if (purpose == Purpose::kPromotion && peer->disk.tail > view.disk.tail) continue;
     ++count.reported_count;
     if (peer->is_disk_verified) ++count.verified_count;

@@ -17,11 +17,14 @@ struct VoteCount {
 
   size_t reported_count = 0;
   size_t verified_count = 0;  ///< Of the reported ones.
-  size_t replaced_count = 0;  ///< Voters that have another disk now, or are no longer configured.
+  size_t replaced_count = 0;  ///< Voters that have another disk now.
 
   /// Precondition: the candidate is a voter, and its own promise has ended.
   [[nodiscard]] static VoteCount count_votes(const GroupView& view, const LeasePromise& promise,
                                              Purpose purpose, TimePoint now);
+  /// Whether no earlier primary holds a lease from `peer`, nor, except for kClaim, can get one.
+  [[nodiscard]] static bool has_ended_promise(const GroupView& view, const LeasePromise& promise,
+                                              Purpose purpose, const Heartbeat& peer);
   /// Whether no earlier primary can hold a lease.
   [[nodiscard]] bool ends_earlier_epochs(const GroupState& state) const;
   /// Whether, in addition, one of the reported logs has every committed entry.

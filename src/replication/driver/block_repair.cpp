@@ -12,16 +12,21 @@ constexpr std::chrono::seconds kRepairTimeout{5};
 
 }  // namespace
 
-IoResult<std::string> RepairClient::fetch_repair_data(std::string_view request) {
+IoResult<std::string> RepairClient::fetch_repair_data(std::string_view request,
+                                                      size_t& replica_index) {
   GroupStatus status = coordinator_.get_status();
   std::stable_partition(status.members.begin(), status.members.end(),
                         std::mem_fn(&MemberStatus::is_in_sync));
   std::vector<std::string> failures;
-  for (const MemberStatus& member : status.members) {
+  for (size_t index = replica_index; index < status.members.size(); ++index) {
+    const MemberStatus& member = status.members[index];
     if (member.name == status.node || !member.is_reachable) continue;
     NetResult<std::string> data = check_history(member).and_then(
         [&] { return ask_member(member.name, PeerMessageType::kRepairRequest, request); });
-    if (data) return std::move(*data);
+    if (data) {
+      replica_index = index + 1;
+      return std::move(*data);
+    }
     failures.push_back(fmt::format("{}: {}", member.name, data.error().message));
   }
   if (failures.empty()) failures.emplace_back("none is reachable");
@@ -29,9 +34,8 @@ IoResult<std::string> RepairClient::fetch_repair_data(std::string_view request) 
                        config_.name, fmt::join(failures, "; "));
 }
 
-// A member that returns with an abandoned history keeps it until a snapshot has replaced it.
+// A member that returns with an abandoned history keeps it.
 NetResult<void> RepairClient::check_history(const MemberStatus& member) {
-  if (member.protocol_version < kEpochIdProtocolVersion) return {};
   const auto reply = ask_member(member.name, PeerMessageType::kEpochIdsRequest, {});
   RANGEFS_RETURN_IF_ERROR(reply);
   const auto reference = slot_.acquire_store();

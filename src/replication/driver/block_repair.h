@@ -16,7 +16,7 @@ class RepairClient {
       : config_(config), network_(network), coordinator_(coordinator), slot_(slot) {}
 
   /// A RepairSource: asks each reachable member in turn, those in sync first. Blocks.
-  IoResult<std::string> fetch_repair_data(std::string_view request);
+  IoResult<std::string> fetch_repair_data(std::string_view request, size_t& replica_index);
 
  private:
   /// Fails if the log positions of `member` may name other data than those of this store.

@@ -13,13 +13,15 @@ namespace {
 constexpr size_t kMinBulkReplySize = 16 << 10;
 
 GroupMemberOptions make_member_options(const GroupConfig& config, const std::string& name,
-                                       Duration previous_lease) {
+                                       uint64_t process_id, Duration previous_lease,
+                                       const GroupProgress& previous_progress) {
   GroupMemberOptions options{.name = name,
-                             .process_id = generate_random_id(),
+                             .process_id = process_id,
                              .protocol_version = kProtocolVersion,
                              .timing = config.timing,
                              .commits_on_all = config.commits_on_all,
-                             .previous_lease = previous_lease};
+                             .previous_lease = previous_lease,
+                             .previous_progress = previous_progress};
   for (const MemberConfig& member : config.members) options.members.push_back(member.name);
   return options;
 }
@@ -36,7 +38,11 @@ Coordinator::Coordinator(const GroupConfig& config, std::string name, const Repl
       name_(std::move(name)),
       disk_(disk),
       exit_watch_(exit_watch),
-      member_(make_member_options(config, name_, previous_lease), BootClock::now()),
+      process_id_(generate_random_id()),
+      process_counter_(config.get_process_key(name_), process_id_),
+      member_(make_member_options(config, name_, process_id_, previous_lease,
+                                  disk.get_recorded_progress()),
+              BootClock::now()),
       etcd_probe_client_(config.etcd, config.get_state_key(), config.timing.standby_timeout) {
   const DiskState state = disk_.get_state();
   member_list_ = {false, state.store_id, state.tail.epoch, config_.list_nfs_addresses()};
@@ -50,7 +56,7 @@ void Coordinator::start(PeerNetwork& network) {
   }
   timer_thread_ = std::jthread(std::bind_front(&Coordinator::run_timer_thread, this));
   etcd_probe_thread_ = start_periodic_thread([this] {
-    probe_etcd();
+    if (probe_etcd()) advance_process_counter();
     return 2 * config_.timing.get_stall_timeout();
   });
 }
@@ -69,6 +75,47 @@ bool Coordinator::probe_etcd() {
     if (is_answered) member.set_etcd_write_refusal(write ? "" : write.error());
   });
   return is_answered;
+}
+
+EtcdClient::Result<void> Coordinator::check_process_counter(EtcdClient& etcd, bool should_advance) {
+  const uint64_t disk_id = disk_.get_state().disk_id;
+  const auto reading = process_counter_.read_counter(etcd, disk_id);
+  RANGEFS_RETURN_IF_ERROR(reading);
+  const std::string message = fmt::format(
+      "etcd has a later state of member {}, as after the restoration of a virtual machine with its "
+      "memory",
+      name_);
+  if (reading->finding == ProcessCounter::Finding::kLaterCount) {
+    update_member([](GroupMember& member, TimePoint) { member.record_process_rollback(); });
+    return tl::make_unexpected(message);
+  }
+  const bool has_later_process = reading->finding == ProcessCounter::Finding::kLaterProcess;
+  if (has_later_process) {
+    spdlog::warn("group {}: {}", config_.name, message);
+    update_member([](GroupMember& member, TimePoint now) { member.record_later_process(now); });
+  }
+  // An etcd that refuses this write refuses a takeover too.
+  if (should_advance || has_later_process) {
+    static_cast<void>(process_counter_.advance_counter(etcd, disk_id, *reading));
+  }
+  if (has_later_process) return tl::make_unexpected(message);
+  return {};
+}
+
+// etcd keeps every value until it is compacted. While all members are voters, a takeover compares
+// logs with one that remembers this process's heartbeats, so the count may rest.
+void Coordinator::advance_process_counter() {
+  const std::lock_guard lock(etcd_probe_mutex_);
+  const LogPosition position = disk_.get_state().tail.position;
+  const bool has_absent_member = wait_until({}, {}, [&](const GroupMember& member) {
+    return member.is_listed_as_voter() &&
+           member.get_state()->in_sync.size() < member.get_members().size();
+  });
+  const bool should_advance =
+      !process_counter_.is_registered() || (has_absent_member && position != counted_position_);
+  if (check_process_counter(etcd_probe_client_.get_etcd(), should_advance) && should_advance) {
+    counted_position_ = position;
+  }
 }
 
 void Coordinator::run_timer_thread(const std::stop_token& stop_token) {
@@ -112,6 +159,7 @@ void Coordinator::update_member(Action action) {
   const TimePoint now = BootClock::now();
   action(member_, now);
   DiskState disk = disk_.get_state();
+  disk.received_commit_position = received_commit_position_;
   disk.sent_position = sent_position_;
   disk.sent_byte_count = sent_byte_count_;
   disk.reply_byte_count = reply_byte_count_;
@@ -152,6 +200,11 @@ void Coordinator::receive_exit_notice(const std::string& sender, const ExitNotic
       [&](GroupMember& member, TimePoint now) { member.receive_exit_notice(notice, now); });
   spdlog::warn("group {}: the process of member {}, the primary of epoch {}, has exited",
                config_.name, sender, notice.epoch);
+}
+
+bool Coordinator::is_member(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::count(member_.get_members(), name) > 0;
 }
 
 void Coordinator::record_unsupported_member(const std::string& name) {
@@ -320,29 +373,86 @@ void Coordinator::run_etcd_requests(const std::stop_token& stop_token,
   options.endpoints = {endpoint};
   GroupStateClient etcd(std::move(options), config_.get_state_key(),
                         config_.timing.standby_timeout);
+  etcd.get_etcd().allow_slow_responses();
   std::shared_ptr<PendingRequest> pending;
+  std::shared_ptr<PendingRead> pending_read;
   bool was_available = true;
   while (true) {
     std::unique_lock lock(mutex_);
-    etcd_condition_.wait(lock, stop_token,
-                         [&] { return etcd_request_ && etcd_request_ != pending; });
+    const auto has_new_read = [&] { return etcd_read_ && etcd_read_ != pending_read; };
+    etcd_condition_.wait(lock, stop_token, [&] {
+      return has_new_read() || (etcd_request_ && etcd_request_ != pending);
+    });
     if (stop_token.stop_requested()) return;
+    if (has_new_read()) {
+      pending_read = etcd_read_;
+      lock.unlock();
+      execute_etcd_read(etcd.get_etcd(), *pending_read);
+      continue;
+    }
     pending = etcd_request_;
     lock.unlock();
-    const auto reply = etcd.execute_request(pending->request);
+    bool may_take_effect = false;
+    const auto reply = execute_etcd_request(etcd, pending->request, may_take_effect);
     if (std::exchange(was_available, reply.has_value()) != reply.has_value()) {
       reply ? spdlog::info("etcd at {} is available", endpoint) : spdlog::warn("{}", reply.error());
     }
     update_member([&](GroupMember& member, TimePoint now) {
       etcd_errors_[endpoint] = reply ? "" : reply.error();
-      const bool may_still_succeed = !reply &&
-                                     ++pending->failure_count < config_.etcd.endpoints.size() &&
-                                     now < pending->deadline;
+      if (!reply && !may_take_effect) ++pending->ineffective_count;
+      const size_t endpoint_count = config_.etcd.endpoints.size();
+      const bool may_still_succeed =
+          !reply && ++pending->failure_count < endpoint_count && now < pending->deadline;
       if (etcd_request_ != pending || may_still_succeed) return;
       etcd_request_.reset();
-      member.receive_etcd_reply(reply.value_or(EtcdReply{}), now);
+      const bool is_without_effect =
+          pending->request.desired && pending->ineffective_count == endpoint_count;
+      member.receive_etcd_reply(reply.value_or(EtcdReply{.is_without_effect = is_without_effect}),
+                                now);
     });
   }
+}
+
+tl::expected<EtcdReply, std::string> Coordinator::execute_etcd_request(GroupStateClient& etcd,
+                                                                       const EtcdRequest& request,
+                                                                       bool& may_take_effect) {
+  // Before this process confirms the state, and before it changes it.
+  if (!has_checked_counter_ || request.desired) {
+    RANGEFS_RETURN_IF_ERROR(
+        check_process_counter(etcd.get_etcd(), !process_counter_.is_registered()));
+    has_checked_counter_ = true;
+  }
+  auto reply = etcd.execute_request(request);
+  may_take_effect = true;
+  if (reply || !request.desired || !EtcdClient::is_persistent_error(reply.error())) return reply;
+  // etcd applies the write that exceeds its quota, although it reports an error.
+  auto current = etcd.execute_request({});
+  if (current && current->state != request.expected) return current;
+  may_take_effect = !current;
+  return reply;
+}
+
+void Coordinator::execute_etcd_read(EtcdClient& etcd, PendingRead& read) {
+  std::vector<EtcdClient::Entry> entries;
+  for (const std::string& key : read.keys) {
+    auto entry = etcd.get_entry(key);
+    if (!entry) return;
+    entries.push_back(std::move(*entry));
+  }
+  const std::lock_guard lock(mutex_);
+  read.entries = std::move(entries);
+  member_condition_.notify_all();
+}
+
+std::optional<std::vector<EtcdClient::Entry>> Coordinator::read_etcd_entries(
+    std::vector<std::string> keys) {
+  std::unique_lock lock(mutex_);
+  const auto read = etcd_read_ = std::make_shared<PendingRead>(PendingRead{std::move(keys)});
+  etcd_condition_.notify_all();
+  member_condition_.wait_for(lock, config_.timing.standby_timeout,
+                             [&] { return read->entries.has_value(); });
+  etcd_read_.reset();
+  return read->entries;
 }
 
 bool Coordinator::wait_until(const std::stop_token& stop_token, Duration timeout,
@@ -397,30 +507,29 @@ GroupStatus Coordinator::get_status() {
       .commits_on_majority = state.commits_on_majority};
   const std::map<std::string, Duration> lags = member_.list_lags(now);
   const std::vector<std::string> slow_names = member_.list_slow_standbys(now);
-  for (const MemberConfig& config : config_.members) {
-    const Heartbeat* peer = member_.find_reachable_peer(config.name, now);
-    const DiskState* disk = config.name == name_ ? &own_disk : peer ? &peer->disk : nullptr;
+  for (const std::string& name : member_.get_members()) {
+    const Heartbeat* peer = member_.find_reachable_peer(name, now);
+    const DiskState* disk = name == name_ ? &own_disk : peer ? &peer->disk : nullptr;
     const bool is_voter =
         std::any_of(state.in_sync.begin(), state.in_sync.end(), [&](const Replica& replica) {
-          return replica.name == config.name &&
-                 (disk == nullptr ||
-                  (disk->disk_id == replica.disk_id && disk->store_id == state.store_id));
+          return replica.name == name && (disk == nullptr || (disk->disk_id == replica.disk_id &&
+                                                              disk->store_id == state.store_id));
         });
     std::optional<Duration> lag;
-    if (const auto entry = lags.find(config.name); entry != lags.end()) lag = entry->second;
+    if (const auto entry = lags.find(name); entry != lags.end()) lag = entry->second;
     // Such a voter does not count in an election without the primary.
-    const bool is_unverified = config.name == name_ ? !member_.is_disk_verified()
-                                                    : peer != nullptr && !peer->is_disk_verified;
+    const bool is_unverified =
+        name == name_ ? !member_.is_disk_verified() : peer != nullptr && !peer->is_disk_verified;
     const bool is_following = is_voter && !is_unverified && (lag || !state.commits_on_majority);
     const bool is_in_sync = is_following && (!state.commits_on_majority || lag <= kMaxInSyncLag);
-    status.members.push_back(
-        {config.name, disk != nullptr, is_in_sync, disk != nullptr ? disk->tail : LogTail{},
-         catch_up_[config.name], disk != nullptr && disk->is_out_of_space,
-         config.name == name_ ? kProtocolVersion
-         : peer               ? peer->protocol_version
-                              : 0,
-         disk != nullptr && std::ranges::count(slow_names, config.name) > 0,
-         unsupported_members_.contains(config.name), is_voter, is_following, lag});
+    status.members.push_back({name, disk != nullptr, is_in_sync,
+                              disk != nullptr ? disk->tail : LogTail{}, catch_up_[name],
+                              disk != nullptr && disk->is_out_of_space,
+                              name == name_ ? kProtocolVersion
+                              : peer        ? peer->protocol_version
+                                            : 0,
+                              disk != nullptr && std::ranges::count(slow_names, name) > 0,
+                              unsupported_members_.contains(name), is_voter, is_following, lag});
   }
   return status;
 }

@@ -10,6 +10,7 @@
 #include "replication/core/group_member.h"
 #include "replication/driver/exit_watch.h"
 #include "replication/membership/group_state_client.h"
+#include "replication/membership/process_counter.h"
 #include "replication/membership/replica_disk.h"
 #include "replication/transport/group_config.h"
 #include "replication/transport/peer_network.h"
@@ -69,11 +70,15 @@ class Coordinator {
   void update_member(Action action);
   void receive_heartbeat(const Heartbeat& heartbeat);
   void receive_exit_notice(const std::string& sender, const ExitNotice& notice);
+  /// See `GroupView::members`.
+  [[nodiscard]] bool is_member(const std::string& name);
   /// Member `name` has connected with a version below `kMinPeerProtocolVersion`.
   void record_unsupported_member(const std::string& name);
   /// Tells the member whether etcd has its state and accepts writes. Blocks until etcd answers, or
   /// returns false.
   bool probe_etcd();
+  /// From the endpoint that answers first. Absent after the standby timeout. One call at a time.
+  std::optional<std::vector<EtcdClient::Entry>> read_etcd_entries(std::vector<std::string> keys);
   /// The commit path: runs no timers. The caller must pass a result to the store of `epoch`.
   [[nodiscard]] std::optional<CommitPositions> record_acknowledgement(Epoch epoch,
                                                                       const Replica& replica,
@@ -82,6 +87,8 @@ class Coordinator {
   void watch_stream(const std::string& member, const std::shared_ptr<Channel>& channel);
   /// Counts the batch if no other stream has reached `last_position`. Takes no mutex.
   void record_sent_batch(LogPosition last_position, size_t byte_count);
+  /// Takes the commit position of a batch that the log has. Takes no mutex.
+  void record_received_commit(LogPosition position) { received_commit_position_ = position; }
   void record_reply(size_t byte_count);
   /// Returns whether the group is still a single copy.
   bool record_local_position(Epoch epoch, LogPosition position);
@@ -116,8 +123,16 @@ class Coordinator {
     EtcdRequest request;
     TimePoint deadline;
     size_t failure_count = 0;
+    size_t ineffective_count = 0;  ///< The failures that have not changed etcd, and never will.
+  };
+  struct PendingRead {
+    std::vector<std::string> keys;
+    std::optional<std::vector<EtcdClient::Entry>> entries;
   };
 
+  /// Fails if etcd does, and once it has told the member of a later state of this process.
+  EtcdClient::Result<void> check_process_counter(EtcdClient& etcd, bool should_advance);
+  void advance_process_counter();
   void publish_commit();
   /// Publishes the lease, and returns the positions if the store must get them.
   std::optional<CommitPositions> take_commit_positions();
@@ -129,15 +144,24 @@ class Coordinator {
   void run_timer_thread(const std::stop_token& stop_token);
   void log_stalls(LogPosition durable_position, TimePoint now);
   void run_etcd_requests(const std::stop_token& stop_token, const std::string& endpoint);
+  /// Sets `may_take_effect` unless a failure certainly leaves etcd unchanged.
+  tl::expected<EtcdReply, std::string> execute_etcd_request(GroupStateClient& etcd,
+                                                            const EtcdRequest& request,
+                                                            bool& may_take_effect);
+  void execute_etcd_read(EtcdClient& etcd, PendingRead& read);
 
   const GroupConfig& config_;
   const std::string name_;
   const ReplicaDisk& disk_;
   ExitWatch& exit_watch_;
+  const uint64_t process_id_;
+  ProcessCounter process_counter_;
+  std::atomic<bool> has_checked_counter_ = false;
   std::atomic<TimePoint> lease_deadline_ = TimePoint::min();
   std::atomic<Epoch> primary_epoch_ = 0;
   alignas(64) std::atomic<LogPosition> published_position_ = 0;
   std::atomic<LogPosition> published_remote_position_ = 0;
+  std::atomic<LogPosition> received_commit_position_ = 0;
   std::atomic<LogPosition> sent_position_ = 0;
   std::atomic<uint64_t> sent_byte_count_ = 0;
   std::atomic<uint64_t> reply_byte_count_ = 0;
@@ -151,7 +175,8 @@ class Coordinator {
   LogStore* primary_store_ = nullptr;
   Role role_;
   std::stop_source role_source_;
-  std::shared_ptr<PendingRequest> etcd_request_;    ///< Null once it is answered.
+  std::shared_ptr<PendingRequest> etcd_request_;  ///< Null once it is answered.
+  std::shared_ptr<PendingRead> etcd_read_;
   std::map<std::string, std::string> etcd_errors_;  ///< By endpoint; empty after a success.
   std::map<std::string, std::string> catch_up_;
   std::set<std::string> unsupported_members_;
@@ -170,6 +195,7 @@ class Coordinator {
 
   std::mutex etcd_probe_mutex_;  ///< Held during a request, unlike `mutex_`.
   GroupStateClient etcd_probe_client_;
+  LogPosition counted_position_ = 0;  ///< Of the log when `process_counter_` last advanced.
 
   std::jthread timer_thread_;
   std::jthread etcd_probe_thread_;

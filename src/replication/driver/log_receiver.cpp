@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/scheduling.h"
+#include "replication/core/log_conflict.h"
 #include "replication/core/log_stream_receiver.h"
 #include "replication/transport/striped_stream.h"
 
@@ -81,6 +82,7 @@ NetResult<std::optional<LogPosition>> receive_log(const LogReceiver& receiver,
     const auto position =
         append_batch(core, store, *batch, timeout, stop_token).map_error(convert_error);
     RANGEFS_RETURN_IF_ERROR(position);
+    receiver.coordinator.record_received_commit(batch->commit_position);
     store.call_when_durable(*position, [=, &store, is_keepalive = batch->bytes.empty()] {
       const LogPosition durable = store.get_local_durable_position();
       if (acknowledged_position->exchange(durable) == durable && !is_keepalive) return;
@@ -88,6 +90,33 @@ NetResult<std::optional<LogPosition>> receive_log(const LogReceiver& receiver,
       static_cast<void>(channel->send_value(PeerMessageType::kAcknowledgement, durable, timeout));
     });
   }
+}
+
+/// Fails, and makes the member stay out, if the answer of the primary of `role` could discard
+/// committed entries.
+NetResult<void> check_log_conflict(const LogReceiver& receiver, const Role& role,
+                                   const std::stop_token& stop_token,
+                                   std::optional<LogPosition> fork_position) {
+  const auto channel =
+      receiver.network.open_channel({.recipient = role.primary, .epoch = kRepairEpoch});
+  RANGEFS_RETURN_IF_ERROR(channel);
+  const std::stop_callback on_stop(stop_token, [&] { (*channel)->shut_down(); });
+  const Duration timeout = 2 * receiver.timing.get_stall_timeout();
+  RANGEFS_RETURN_IF_ERROR((*channel)->send_message(PeerMessageType::kEpochIdsRequest, {}, timeout));
+  const auto primary_ids =
+      (*channel)->receive_value<std::vector<EpochId>>(PeerMessageType::kRepairData, timeout);
+  RANGEFS_RETURN_IF_ERROR(primary_ids);
+  const LogStore& store = *receiver.disk.get_store();
+  const std::vector<EpochId> own_ids = store.list_epoch_ids();
+  bool has_conflict = false;
+  receiver.coordinator.update_member([&](GroupMember& member, TimePoint) {
+    has_conflict = has_log_conflict({own_ids, store.get_last_position(),
+                                     member.get_progress().committed_position, *primary_ids,
+                                     role.epoch, fork_position});
+    if (has_conflict) member.record_conflicting_log();
+  });
+  if (has_conflict) return make_net_error(EIO, "it lacks entries that may be committed");
+  return {};
 }
 
 NetResult<void> receive_snapshot(const LogReceiver& receiver, LogStreamReceiver& core,
@@ -140,6 +169,14 @@ IoResult<> LogReceiver::receive_streams(const Role& role, const std::stop_token&
   constexpr Duration kMinRetryDelay = std::chrono::milliseconds{2};
   Duration retry_delay = kMinRetryDelay;
   while (!stop_token.stop_requested()) {
+    // A replaced machine that boots under this name gets no heartbeats, and must not end the stream
+    // of its replacement.
+    if (!coordinator.wait_until(
+            stop_token, timing.get_stall_timeout(), [&](const GroupMember& member) {
+              return member.find_reachable_peer(role.primary, BootClock::now()) != nullptr;
+            })) {
+      continue;
+    }
     const TimePoint start_time = BootClock::now();
     const Hello hello{.sender = {.disk_id = disk.get_state().disk_id},
                       .recipient = role.primary,
@@ -151,8 +188,9 @@ IoResult<> LogReceiver::receive_streams(const Role& role, const std::stop_token&
       coordinator.watch_stream(role.primary, *channel);
       while (const std::optional<LogRequest> request = core.make_request()) {
         const auto fork = receive_log(*this, core, hello, *channel, *request, stop_token);
-        if (!fork) result = tl::make_unexpected(fork.error());
-        if (!fork || !*fork) break;
+        result =
+            fork.and_then(std::bind_front(check_log_conflict, std::cref(*this), role, stop_token));
+        if (!result || !*fork) break;
         RANGEFS_RETURN_IF_ERROR(core.receive_rewind(**fork));
       }
       if (result) {

@@ -99,12 +99,19 @@ void LogSender::serve_standby(const std::shared_ptr<Channel>& channel, const Hel
   if (hello.stream_id != 0) return serve_further_channel(channel, hello);
   const std::string& name = hello.sender.name;
   const auto is_same_standby = [&](const Subscriber& other) { return other.replica.name == name; };
+  // Heartbeats go to the member's address, so they tell it from a replaced machine of that name.
+  if (!coordinator_.wait_until({}, timing_.standby_timeout, [&](const GroupMember& member) {
+        const Heartbeat* peer = member.find_reachable_peer(name, BootClock::now());
+        return peer != nullptr && peer->disk.disk_id == hello.sender.disk_id;
+      })) {
+    return;
+  }
   std::unique_lock lock(mutex_);
   // One stream at a time keeps a standby's acknowledgements and failures in order.
-  for (Subscriber& other : subscribers_) {
-    if (is_same_standby(other)) close_subscriber(other);
-  }
   progress_condition_.wait(lock, [&] {
+    for (Subscriber& other : subscribers_) {
+      if (is_same_standby(other) && !other.stop_source.stop_requested()) close_subscriber(other);
+    }
     return std::none_of(subscribers_.begin(), subscribers_.end(), is_same_standby);
   });
   if (is_stopped_) return;

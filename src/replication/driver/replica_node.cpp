@@ -68,6 +68,7 @@ void ReplicaNode::run() {
   spdlog::info("starting as member {} of group {}, replicating on {}", name_, config_.name,
                format_endpoint(get_local_endpoint(listener_.get())));
   PeerNetwork::Handlers handlers;
+  handlers.is_member = std::bind_front(&Coordinator::is_member, coordinator_.get());
   handlers.receive_heartbeat = std::bind_front(&Coordinator::receive_heartbeat, coordinator_.get());
   handlers.receive_exit_notice =
       std::bind_front(&Coordinator::receive_exit_notice, coordinator_.get());
@@ -84,16 +85,30 @@ void ReplicaNode::run() {
   disk_->set_repair_source(std::bind_front(&RepairClient::fetch_repair_data, repair_client_.get()));
   coordinator_->start(*network_);
   role_thread_ = std::jthread([this](const std::stop_token& token) { run_roles(token); });
-  record_thread_ = std::jthread(std::bind_front(&ReplicaNode::record_current_lease, this));
+  record_thread_ = std::jthread(std::bind_front(&ReplicaNode::update_member_record, this));
 }
 
-// After a failure, the next process only waits longer than necessary.
-void ReplicaNode::record_current_lease(const std::stop_token& stop_token) {
-  while (!coordinator_->wait_until(stop_token, GroupTiming::kMaxLease,
-                                   std::not_fn(&GroupMember::has_previous_lease))) {
-    if (stop_token.stop_requested()) return;
+// After a failure, the next process only waits longer than necessary, or knows less.
+void ReplicaNode::update_member_record(const std::stop_token& stop_token) {
+  bool has_previous_lease = true;
+  GroupProgress recorded = disk_->get_recorded_progress();
+  while (!stop_token.stop_requested()) {
+    bool has_lease_ended = false;
+    GroupProgress progress;
+    const auto has_new_state = [&] {
+      return progress.epoch != recorded.epoch || progress.version != recorded.version;
+    };
+    coordinator_->wait_until(stop_token, GroupTiming::kMaxLease, [&](const GroupMember& member) {
+      has_lease_ended = has_previous_lease && !member.has_previous_lease();
+      progress = member.get_progress();
+      return has_lease_ended || has_new_state();
+    });
+    if (progress != recorded) static_cast<void>(disk_->record_progress(progress));
+    recorded = progress;
+    if (!has_lease_ended) continue;
+    has_previous_lease = false;
+    static_cast<void>(disk_->record_settings(config_path_, config_.timing.lease));
   }
-  static_cast<void>(disk_->record_settings(config_path_, config_.timing.lease));
 }
 
 void ReplicaNode::stop() {
@@ -116,10 +131,30 @@ IoResult<std::shared_ptr<StoreSlot::Reference>> ReplicaNode::acquire_current_sto
                (member.name != status.primary || member.is_reachable);
       });
   // A primary without its lease may have been replaced.
-  if (reference && is_current && (status.primary != name_ || status.is_serving)) return reference;
+  if (reference && is_current && (status.primary != name_ || status.is_serving)) {
+    // The function owns the slot's reference.
+    return std::make_shared<StoreSlot::Reference>(StoreSlot::Reference{
+        reference->store, reference->stop_token, [this, reference](LogPosition position) {
+          return wait_for_commit(position, reference->stop_token);
+        }});
+  }
   return make_io_error(IoErrorKind::kInvalid,
                        "member {} may lack recent changes: it is not in sync, or cannot reach the "
                        "rest of its group",
+                       name_);
+}
+
+// The log loses no entry while its store is open, so a later commit position includes `position`.
+IoResult<> ReplicaNode::wait_for_commit(LogPosition position, const std::stop_token& stop_token) {
+  if (coordinator_->wait_until(stop_token, 3 * config_.timing.get_stall_timeout(),
+                               [&](const GroupMember& member) {
+                                 return member.get_progress().committed_position >= position;
+                               }) &&
+      !stop_token.stop_requested()) {
+    return {};
+  }
+  return make_io_error(IoErrorKind::kInvalid,
+                       "member {} has changes that its group has not committed, and may undo",
                        name_);
 }
 
@@ -169,7 +204,8 @@ void ReplicaNode::run_roles(const std::stop_token& stop_token) {
     } else if (coordinator_->wait_until(role_token, GroupTiming::kMaxLease,
                                         std::mem_fn(&GroupMember::is_process_rolled_back))) {
       return hooks_.on_failure(
-          "another member has seen a later state of this process, as after the restoration of a "
+          "another member or etcd has seen a later state of this process, as after the restoration "
+          "of a "
           "virtual machine with its memory; start this member again");
     }
     if (!result) return hooks_.on_failure(result.error().message);
@@ -180,7 +216,7 @@ void ReplicaNode::run_roles(const std::stop_token& stop_token) {
 void ReplicaNode::watch_primary_store(LogStore& store, const std::stop_token& stop_token) {
   const Duration interval = config_.timing.get_stall_timeout();
   std::weak_ptr<void> probe;  // Owned by the callback that waits in the store.
-  StoreStatistics previous;
+  StoreStatistics previous = store.get_statistics();
   LogPosition previous_position = 0;  // Until it commits, the standbys may cause the wait.
   Duration stall_duration{};
   std::mutex mutex;
@@ -193,6 +229,7 @@ void ReplicaNode::watch_primary_store(LogStore& store, const std::stop_token& st
                             current.buffered_bytes >= previous.buffered_bytes &&
                             current.pool_used_bytes == previous.pool_used_bytes &&
                             store.get_durable_position() >= previous_position;
+    const bool has_failed_repair = current.failed_repair_count > previous.failed_repair_count;
     previous = current;
     previous_position = store.get_last_position();
     stall_duration = is_stalled ? stall_duration + interval : Duration{};
@@ -201,14 +238,21 @@ void ReplicaNode::watch_primary_store(LogStore& store, const std::stop_token& st
       probe = next_probe;
       store.call_when_writable([next_probe] {});
     }
-    const bool has_store_failed = stall_duration >= config_.timing.disk_timeout;
-    if (!has_store_failed && hooks_.is_service_ready()) continue;
+    std::string_view store_fault;
+    if (stall_duration >= config_.timing.disk_timeout) {
+      store_fault = "the store accepts no writes";
+    } else if (Duration{current.pending_read_nanoseconds} + interval >=
+               config_.timing.disk_timeout) {
+      store_fault = "a read of the disk has stalled";
+    } else if (has_failed_repair) {
+      store_fault = "the disk cannot read a block that another member has";
+    }
+    if (store_fault.empty() && hooks_.is_service_ready()) continue;
     coordinator_->update_member([&](GroupMember& member, TimePoint now) {
       const auto successor = member.find_successor({}, now);
-      if (!successor || (!has_store_failed && member.is_etcd_available())) return;
+      if (!successor || (store_fault.empty() && member.is_etcd_available())) return;
       spdlog::warn("{}; handing over to {}",
-                   has_store_failed ? "the store accepts no writes"
-                                    : "the service cannot start without etcd",
+                   store_fault.empty() ? "the service cannot start without etcd" : store_fault,
                    *successor);
       member.step_down(*successor, now);
     });

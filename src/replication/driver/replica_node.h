@@ -66,6 +66,10 @@ class ReplicaNode {
   [[nodiscard]] IoResult<> wait_for_acknowledged_entries();
   /// Replies to clients share the link with the log streams, and so explain a slow network.
   void record_reply(size_t byte_count) { coordinator_->record_reply(byte_count); }
+  /// See `Coordinator::read_etcd_entries`.
+  std::optional<std::vector<EtcdClient::Entry>> read_etcd_entries(std::vector<std::string> keys) {
+    return coordinator_->read_etcd_entries(std::move(keys));
+  }
   [[nodiscard]] ExitWatch& get_exit_watch() { return *exit_watch_; }
   [[nodiscard]] const GroupConfig& get_config() const { return config_; }
 
@@ -73,12 +77,13 @@ class ReplicaNode {
   ReplicaNode() = default;
   /// Steps down, and waits until the next epoch is claimed.
   tl::expected<void, std::string> hand_over(const std::string& successor);
+  IoResult<> wait_for_commit(LogPosition position, const std::stop_token& stop_token);
   void run_roles(const std::stop_token& stop_token);
-  /// Lowers the lease in the MemberRecord once that of the previous process has ended.
-  void record_current_lease(const std::stop_token& stop_token);
+  /// Stores the GroupProgress, and lowers the lease once that of the previous process has ended.
+  void update_member_record(const std::stop_token& stop_token);
   IoResult<> run_primary(Epoch epoch, const std::stop_token& stop_token);
-  /// Returns when `stop_token` is stopped. Steps down if `store` stops accepting writes meanwhile,
-  /// or if the service waits for an unreachable etcd.
+  /// Returns when `stop_token` is stopped. Steps down if `store` stops accepting writes or
+  /// answering reads meanwhile, or if the service waits for an unreachable etcd.
   void watch_primary_store(LogStore& store, const std::stop_token& stop_token);
   void serve_standby(const std::shared_ptr<Channel>& channel, const Hello& hello);
 

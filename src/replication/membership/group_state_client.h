@@ -17,6 +17,7 @@ class GroupStateClient {
   tl::expected<EtcdReply, std::string> execute_request(const EtcdRequest& request);
   /// See `EtcdClient::probe_write`.
   EtcdClient::Result<EtcdClient::Entry> probe_write() { return etcd_.probe_write(key_); }
+  [[nodiscard]] EtcdClient& get_etcd() { return etcd_; }
 
  private:
   tl::expected<EtcdReply, std::string> record_entry(EtcdClient::Entry entry);

@@ -16,7 +16,8 @@
 namespace rangefs {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MemberRecord, format_version, group_config_path,
-                                                store_id, lease_milliseconds)
+                                                store_id, lease_milliseconds, state_epoch,
+                                                state_version, committed_position)
 
 namespace {
 

@@ -20,6 +20,10 @@ struct MemberRecord {
   std::string store_id;  ///< Of the group. Empty until the directory holds a copy.
   /// The longest primary lease that a process of this directory may have outstanding.
   int64_t lease_milliseconds = 0;
+  /// The GroupProgress of `store_id`.
+  uint64_t state_epoch = 0;
+  uint64_t state_version = 0;
+  uint64_t committed_position = 0;
   bool operator==(const MemberRecord&) const = default;
 };
 

@@ -143,7 +143,10 @@ IoResult<> ReplicaDisk::reopen_store() {
 
 IoResult<> ReplicaDisk::record_store_id() {
   RANGEFS_RETURN_IF_ERROR(store_id_file_.record_store(directory_, *store_));
-  return update_record([&](MemberRecord& record) { record.store_id = state_.store_id; });
+  return update_record([&](MemberRecord& record) {
+    if (std::exchange(record.store_id, state_.store_id) == state_.store_id) return;
+    record.state_epoch = record.state_version = record.committed_position = 0;
+  });
 }
 
 Duration ReplicaDisk::get_previous_lease() const {
@@ -158,6 +161,21 @@ IoResult<> ReplicaDisk::record_settings(const std::filesystem::path& group_confi
   return update_record([&](MemberRecord& record) {
     record.group_config_path = group_config_path;
     record.lease_milliseconds = std::chrono::ceil<std::chrono::milliseconds>(lease).count();
+  });
+}
+
+GroupProgress ReplicaDisk::get_recorded_progress() const {
+  const DiskState state = get_state();
+  const std::lock_guard lock(record_mutex_);
+  if (state.is_empty() || state.is_standalone || record_.store_id != state.store_id) return {};
+  return {record_.state_epoch, record_.state_version, record_.committed_position};
+}
+
+IoResult<> ReplicaDisk::record_progress(const GroupProgress& progress) {
+  return update_record([&](MemberRecord& record) {
+    record.state_epoch = progress.epoch;
+    record.state_version = progress.version;
+    record.committed_position = progress.committed_position;
   });
 }
 

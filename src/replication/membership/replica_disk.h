@@ -18,7 +18,8 @@ namespace rangefs {
 uint64_t generate_random_id();
 
 /// The data directory of a group member: its store, and its identity in the file replica.json.
-/// `get_state`, `get_slot` and `record_settings` are thread-safe; one thread makes all other calls.
+/// `get_state`, `get_slot`, `record_settings` and `record_progress` are thread-safe; one thread
+/// makes all other calls.
 class ReplicaDisk final : public ReplicaStorage {
  public:
   /// Locks the directory and opens or initializes its store. Fails if that has data, and
@@ -50,6 +51,9 @@ class ReplicaDisk final : public ReplicaStorage {
   [[nodiscard]] Duration get_previous_lease() const;
   /// Durably sets these fields of the MemberRecord.
   IoResult<> record_settings(const std::filesystem::path& group_config_path, Duration lease);
+  /// That of this store's earlier processes, unless it has left its group since.
+  [[nodiscard]] GroupProgress get_recorded_progress() const;
+  IoResult<> record_progress(const GroupProgress& progress);
 
  private:
   ReplicaDisk() = default;

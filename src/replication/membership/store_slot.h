@@ -16,6 +16,9 @@ class StoreSlot {
     LogStore& store;
     /// Stopped when the store is about to close. That waits until the reference is destroyed.
     std::stop_token stop_token;
+    /// If set, a failover can undo what `store` has. Blocks until that cannot happen up to a
+    /// position.
+    std::function<IoResult<>(LogPosition)> wait_for_commit;
   };
 
   /// `store` must stay valid until `detach_store` returns. Precondition: the slot is empty.

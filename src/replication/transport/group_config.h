@@ -36,6 +36,10 @@ struct GroupConfig {
   [[nodiscard]] std::vector<std::string> list_nfs_addresses() const;
   /// The key of the GroupState, for EtcdClient.
   [[nodiscard]] std::string get_state_key() const { return "/groups/" + name; }
+  /// Likewise for the ProcessCounter of a member.
+  [[nodiscard]] std::string get_process_key(const std::string& member_name) const {
+    return "/processes/" + name + "/" + member_name;
+  }
 };
 
 /// Whether `endpoint` is a host name whose `addresses` are all on loopback. Debian's /etc/hosts

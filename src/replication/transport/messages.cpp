@@ -32,6 +32,7 @@ struct nlohmann::adl_serializer<std::optional<rangefs::GroupState>> {
 namespace rangefs {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogTail, epoch, position)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GroupProgress, epoch, version, committed_position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Replica, name, disk_id)
 // An absent member has its default value, which is its meaning for the versions that lack it.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskState, is_ready, is_standalone, store_id,
@@ -49,7 +50,7 @@ void to_json(nlohmann::json& output, const GroupState& state) {
             {"is_single_copy", state.is_single_copy},
             {"min_commit_position", state.min_commit_position},
             {"log_protocol_version", state.log_protocol_version}};
-  // To version 5 and to administrators, "in_sync" lists complete copies.
+  // To administrators, "in_sync" lists complete copies.
   if (state.commits_on_majority) {
     output["voters"] = std::exchange(output["in_sync"], nlohmann::json::array());
   }
@@ -79,7 +80,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     state, disk, is_primary, is_etcd_available, lease_epoch, lease_expiry, released_epoch,
     successor, protocol_version, nfs_addresses, echo_delay, peer_round_trip, stall_fraction,
     slow_members, loss_fraction, is_disk_verified, holds_lease, echo_sequence, is_promising,
-    is_state_confirmed, final_commit, lags)
+    is_state_confirmed, final_commit, lags, progress, sender_address)
 
 namespace {
 
@@ -126,7 +127,6 @@ std::string encode_heartbeat(const Heartbeat& heartbeat) {
   nlohmann::json object = heartbeat;
   erase_default_members(object.at("disk"), kDefaults.at("disk"));
   erase_default_members(object, kDefaults);
-  object["holds_lease"] = heartbeat.holds_lease;  // Version 5 has another default.
   return encode_json(std::move(object));
 }
 

@@ -20,9 +20,6 @@ namespace rangefs {
 /// bytes after the XDR fields that it knows.
 inline constexpr uint32_t kReplicationFormatVersion = 1;
 
-/// The first protocol version with kEpochIdsRequest.
-inline constexpr uint32_t kEpochIdProtocolVersion = 6;
-
 /// The epoch in the Hello of a connection for repair requests.
 inline constexpr Epoch kRepairEpoch = UINT64_MAX;
 

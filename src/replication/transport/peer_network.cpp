@@ -11,17 +11,22 @@ namespace {
 /// A further connection displaces the oldest one that has not authenticated itself.
 constexpr ptrdiff_t kMaxHandshakeCount = 32;
 
+NetResult<std::shared_ptr<Channel>> start_channel(UniqueFd socket, const TlsContext& context,
+                                                  const Hello& hello, Duration timeout) {
+  auto channel = std::make_shared<Channel>(std::move(socket));
+  return channel->start_tls(context, timeout)
+      .and_then([&] { return channel->send_value(PeerMessageType::kHello, hello, timeout); })
+      .map([&] { return channel; });
+}
+
 }  // namespace
 
 NetResult<std::shared_ptr<Channel>> open_peer_channel(const Endpoint& address,
                                                       const TlsContext& context, const Hello& hello,
                                                       Duration timeout) {
   auto socket = connect_to(address, timeout);
-  if (!socket) return tl::make_unexpected(socket.error());
-  auto channel = std::make_shared<Channel>(std::move(*socket));
-  return channel->start_tls(context, timeout)
-      .and_then([&] { return channel->send_value(PeerMessageType::kHello, hello, timeout); })
-      .map([&] { return channel; });
+  RANGEFS_RETURN_IF_ERROR(socket);
+  return start_channel(std::move(*socket), context, hello, timeout);
 }
 
 PeerNetwork::PeerNetwork(const GroupConfig& config, std::string name, UniqueFd listener,
@@ -33,44 +38,74 @@ PeerNetwork::PeerNetwork(const GroupConfig& config, std::string name, UniqueFd l
       client_context_(TlsContext::create_with_shared_secret(TlsRole::kClient, config.secret)),
       server_context_(TlsContext::create_with_shared_secret(TlsRole::kServer, config.secret)) {
   for (const MemberConfig& member : config.members) {
-    if (member.name != name_) outboxes_.try_emplace(member.name);
+    if (member.name != name_) add_outbox(member.name, member.address);
   }
-  for (const auto& entry : outboxes_) {
-    threads_.emplace_back([this, &recipient = entry.first](const std::stop_token& stop_token) {
-      send_heartbeats(stop_token, recipient);
-    });
-  }
-  threads_.emplace_back([this](const std::stop_token& token) { accept_connections(token); });
+  accept_thread_ =
+      std::jthread([this](const std::stop_token& token) { accept_connections(token); });
 }
 
 PeerNetwork::~PeerNetwork() {
-  for (std::jthread& thread : threads_) thread.request_stop();
+  accept_thread_.request_stop();
   shutdown(listener_.get(), SHUT_RDWR);
+  accept_thread_.join();
+  for (auto& [name, outbox] : outboxes_) outbox.thread.request_stop();
+  for (auto& [name, outbox] : outboxes_) outbox.thread.join();
+}
+
+void PeerNetwork::add_outbox(const std::string& name, const Endpoint& address) {
+  const std::lock_guard lock(mutex_);
+  Outbox& outbox = outboxes_[name];
+  outbox.address = address;
+  if (outbox.thread.joinable()) return;
+  outbox.thread =
+      std::jthread([this, name](const std::stop_token& token) { send_heartbeats(token, name); });
 }
 
 void PeerNetwork::post_heartbeat(Heartbeat heartbeat) {
+  heartbeat.sender_address = format_endpoint(config_.find_member(name_)->address);
   const std::lock_guard lock(mutex_);
-  Outbox& outbox = outboxes_.at(heartbeat.recipient);
-  outbox.heartbeat = std::move(heartbeat);
-  outbox.condition.notify_one();
+  const auto outbox = outboxes_.find(heartbeat.recipient);
+  if (outbox == outboxes_.end()) return;
+  outbox->second.heartbeat = std::move(heartbeat);
+  outbox->second.condition.notify_one();
 }
 
 NetResult<std::shared_ptr<Channel>> PeerNetwork::open_channel(Hello hello) const {
   hello.group = config_.name;
   hello.sender.name = name_;
-  const MemberConfig* member = config_.find_member(hello.recipient);
-  if (member == nullptr) {
+  std::unique_lock lock(mutex_);
+  const auto entry = outboxes_.find(hello.recipient);
+  if (entry == outboxes_.end()) {
     return make_net_error(EINVAL, fmt::format("the group configuration lacks {}", hello.recipient));
   }
-  return open_peer_channel(member->address, client_context_, hello, config_.timing.standby_timeout);
+  const Endpoint address = entry->second.address;
+  NetResult<std::vector<SocketAddress>> addresses = entry->second.resolved_addresses;
+  lock.unlock();
+  const Duration timeout = config_.timing.standby_timeout;
+  const auto open_addresses = [&] {
+    return PendingConnection{address, addresses}
+        .wait_for_socket(BootClock::now() + timeout)
+        .and_then([&](UniqueFd socket) {
+          return start_channel(std::move(socket), client_context_, hello, timeout);
+        });
+  };
+  // A failover must not wait for the name service. The thread for heartbeats notices a new address.
+  if (!addresses->empty() && hello.epoch != 0) return open_addresses();
+  if (auto current = resolve_endpoint(address); current || addresses->empty()) {
+    addresses = std::move(current);
+    lock.lock();
+    if (addresses) entry->second.resolved_addresses = *addresses;
+    lock.unlock();
+  }
+  return open_addresses();
 }
 
 void PeerNetwork::send_heartbeats(const std::stop_token& stop_token, const std::string& recipient) {
+  std::unique_lock lock(mutex_);
   Outbox& outbox = outboxes_.at(recipient);
   NetResult<std::shared_ptr<Channel>> channel = tl::make_unexpected(NetError{});
   const Duration timeout = config_.timing.get_stall_timeout();
   int logged_error_number = 0;
-  std::unique_lock lock(mutex_);
   while (outbox.condition.wait(lock, stop_token, [&] { return outbox.heartbeat.has_value(); })) {
     if (!channel) {
       lock.unlock();
@@ -139,8 +174,10 @@ NetResult<void> PeerNetwork::serve_connection(Connection& connection) {
   RANGEFS_RETURN_IF_ERROR(greeting);
   const std::optional<Hello> hello = decode_hello(greeting->payload);
   if (greeting->type != PeerMessageType::kHello || !hello) return Channel::reject(*greeting);
+  const bool is_configured = config_.find_member(hello->sender.name) != nullptr;
   if (hello->format_version != kReplicationFormatVersion || hello->group != config_.name ||
-      hello->recipient != name_ || !outboxes_.contains(hello->sender.name)) {
+      hello->recipient != name_ || hello->sender.name == name_ ||
+      (!is_configured && !handlers_.is_member(hello->sender.name))) {
     return make_net_error(
         EPROTO, fmt::format("format version {}, group {}, from {} to {} does not match the group "
                             "configuration of {}",
@@ -171,6 +208,10 @@ NetResult<void> PeerNetwork::serve_connection(Connection& connection) {
     }
     const std::optional<Heartbeat> heartbeat = decode_heartbeat(message->payload);
     if (!heartbeat) return Channel::reject(*message);
+    if (!is_configured) {
+      const auto address = parse_endpoint(heartbeat->sender_address, 0);
+      if (address) add_outbox(hello->sender.name, *address);
+    }
     handlers_.receive_heartbeat(*heartbeat);
   }
 }

@@ -24,6 +24,8 @@ class PeerNetwork {
  public:
   /// All run on the thread of the incoming connection.
   struct Handlers {
+    /// Whether a sender that the configuration lacks may connect.
+    std::function<bool(const std::string&)> is_member = [](const std::string&) { return false; };
     std::function<void(const Heartbeat&)> receive_heartbeat;
     std::function<void(const std::string& sender, const ExitNotice&)> receive_exit_notice;
     /// Gets the name of a member whose connection is refused because of its version.
@@ -37,15 +39,20 @@ class PeerNetwork {
   PeerNetwork(const GroupConfig& config, std::string name, UniqueFd listener, Handlers handlers);
   ~PeerNetwork();
 
-  /// Does not block. Replaces a heartbeat for the same recipient that is not yet sent.
+  /// Does not block. Replaces a heartbeat for the same recipient that is not yet sent. Drops one
+  /// for an unconfigured member that has not told its address.
   void post_heartbeat(Heartbeat heartbeat);
   /// Calls `open_peer_channel` with the names of this group and member in `hello`.
   NetResult<std::shared_ptr<Channel>> open_channel(Hello hello) const;
 
  private:
   struct Outbox {
+    Endpoint address;
+    /// From the last successful lookup of `address`.
+    mutable std::vector<SocketAddress> resolved_addresses;
     std::optional<Heartbeat> heartbeat;
     std::condition_variable_any condition;
+    std::jthread thread;
   };
   struct Connection {
     std::shared_ptr<Channel> channel;
@@ -54,6 +61,8 @@ class PeerNetwork {
     std::jthread thread;
   };
 
+  /// Starts the thread for `name` unless it has one.
+  void add_outbox(const std::string& name, const Endpoint& address);
   void send_heartbeats(const std::stop_token& stop_token, const std::string& recipient);
   void accept_connections(const std::stop_token& stop_token);
   NetResult<void> serve_connection(Connection& connection);
@@ -65,9 +74,9 @@ class PeerNetwork {
   const TlsContext client_context_;
   const TlsContext server_context_;
   ThrottledLog rejection_warning_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::map<std::string, Outbox> outboxes_;
-  std::vector<std::jthread> threads_;
+  std::jthread accept_thread_;
 };
 
 }  // namespace rangefs

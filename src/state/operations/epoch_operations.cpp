@@ -15,6 +15,10 @@ Status execute_operation(Compound& compound, const nfs::CheckEpochArgs& args) {
     const EpochId previous_id{args.previous->number, args.previous->random_value};
     result.is_rolled_back =
         store.find_ancestry({previous_id, args.durable_position}) == Ancestry::kDiverged;
+    // A restore, or a group's new start from one copy, is the administrator's choice.
+    if (result.is_rolled_back && id.epoch < previous_id.epoch + kMinSkippedEpochCount) {
+      store.count_rollback_report();
+    }
   }
   compound.reply(result);
   compound.get_client().receives_durable_position = true;

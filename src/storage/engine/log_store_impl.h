@@ -56,6 +56,7 @@ class LogStoreImpl final : public LogStore {
   bool convert_legacy_records() override;
   std::pair<EpochId, LogPosition> record_epoch_id() override;
   [[nodiscard]] Ancestry find_ancestry(const HistoryPoint& point) const override;
+  void count_rollback_report() override { ++rollback_report_count_; }
   [[nodiscard]] std::vector<EpochId> list_epoch_ids() const override;
   size_t erase_call_records_before(int64_t time_seconds, size_t max_count) override;
   [[nodiscard]] uint32_t get_lease_seconds() const override;
@@ -145,7 +146,9 @@ class LogStoreImpl final : public LogStore {
   }
 
   [[nodiscard]] StoreStatistics get_statistics() const override {
-    return pipeline_->get_statistics();
+    StoreStatistics statistics = pipeline_->get_statistics();
+    statistics.rollback_report_count = rollback_report_count_;
+    return statistics;
   }
   [[nodiscard]] LogPosition get_last_position() const override { return log_->get_last_position(); }
   [[nodiscard]] LogPosition get_durable_position() const override {
@@ -266,6 +269,7 @@ class LogStoreImpl final : public LogStore {
   std::unique_ptr<DataReader> reader_;
   std::unique_ptr<UsageScanner> usage_scanner_;
   std::unique_ptr<SnapshotIndex> snapshot_index_;
+  std::atomic<uint64_t> rollback_report_count_ = 0;
   TaskQueue snapshot_tasks_;
 };
 

@@ -489,6 +489,8 @@ StoreStatistics StorePipeline::get_statistics() {
   statistics.unmigrated_bytes = migrator_.get_remaining_bytes();
   statistics.scrubbed_bytes = scrubbed_bytes_;
   statistics.repaired_bytes = repairer_.get_repaired_bytes();
+  statistics.failed_repair_count = repairer_.get_failed_repair_count();
+  statistics.pending_read_nanoseconds = repairer_.get_pending_read_duration().count();
   statistics.damaged_file_count = applied_.damage.list_confirmed_entries().size();
   return statistics;
 }

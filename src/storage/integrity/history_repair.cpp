@@ -36,7 +36,7 @@ MapSummary summarize_map(const MapVersion& version) {
 class HistoryFetcher {
  public:
   HistoryFetcher(AppliedState& state, FileId file_id, const HistoryHead& head,
-                 const RepairSource& source)
+                 const HistorySource& source)
       : state_(state), file_id_(file_id), head_(head), source_(source) {}
 
   /// Locks the state.
@@ -156,7 +156,7 @@ class HistoryFetcher {
   AppliedState& state_;
   const FileId file_id_;
   const HistoryHead& head_;
-  const RepairSource& source_;
+  const HistorySource& source_;
   HistoryResponse listing_;  ///< All pages.
   std::vector<BlockPointer> new_blocks_;
 };
@@ -208,7 +208,7 @@ IoResult<std::string> encode_history_response(AppliedState& state, const History
   return encode_value(response);
 }
 
-IoResult<> rebuild_history(AppliedState& state, FileId file_id, const RepairSource& source) {
+IoResult<> rebuild_history(AppliedState& state, FileId file_id, const HistorySource& source) {
   VersionArchive& archive = state.archive;
   std::unique_lock lock{state.mutex};
   // The cache may have it.

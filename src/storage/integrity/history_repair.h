@@ -17,11 +17,13 @@ struct HistoryRequest {
   VersionKey previous_row_key;  ///< The response has the next few rows.
 };
 
+using HistorySource = std::function<IoResult<std::string>(std::string_view request)>;
+
 /// Fails if the responder has not applied `request.end_position`. Locks the state.
 IoResult<std::string> encode_history_response(AppliedState& state, const HistoryRequest& request);
 
 /// Atomically replaces the history of a file with versions in memory. The blocks to which only an
 /// unreadable history referred stay allocated. Locks the state. One call at a time.
-IoResult<> rebuild_history(AppliedState& state, FileId file_id, const RepairSource& source);
+IoResult<> rebuild_history(AppliedState& state, FileId file_id, const HistorySource& source);
 
 }  // namespace rangefs

@@ -76,25 +76,29 @@ bool Repairer::repair_locally(const BlockPointer& pointer, ReadMode failed_mode)
          state_.disk.write_blocks(get_pool_offset(pointer.address), block);
 }
 
-IoResult<std::string> Repairer::fetch_repair_data(std::string_view request) {
+IoResult<std::string> Repairer::fetch_repair_data(std::string_view request, Round& round) {
   const std::shared_lock lock{source_mutex_};
   if (!source_) return make_io_error(IoErrorKind::kCorrupt, "the store has no other replica");
-  return source_(request);
+  size_t index = round.replica_index;
+  IoResult<std::string> response = source_(request, index);
+  if (index > round.replica_index)
+    round.next_replica_index = std::min(round.next_replica_index, index);
+  return response;
 }
 
-void Repairer::repair_history(FileId file_id) {
+void Repairer::repair_history(FileId file_id, Round& round) {
   const std::lock_guard lock{history_mutex_};
   const auto rebuilt = rebuild_history(state_, file_id, [&](std::string_view request) {
-    return hooks_.check_writable().and_then([&] { return fetch_repair_data(request); });
+    return hooks_.check_writable().and_then([&] { return fetch_repair_data(request, round); });
   });
   if (!rebuilt)
     spdlog::debug("cannot rebuild the history of file {}: {}", file_id, rebuilt.error().message);
 }
 
 void Repairer::repair_from_replica(FileId file_id, LogPosition position, BlockRange range,
-                                   LogPosition change) {
+                                   LogPosition change, Round& round) {
   if (range.get_count() == 0) return;
-  if (position == DataDamage::kHistoryPosition) return repair_history(file_id);
+  if (position == DataDamage::kHistoryPosition) return repair_history(file_id, round);
   const auto map = state_.find_map(file_id, position);
   if (!map) return;
   // The responder finds an old version only by the position of a snapshot.
@@ -110,7 +114,7 @@ void Repairer::repair_from_replica(FileId file_id, LogPosition position, BlockRa
                         .range = range,
                         .change = std::max(change, (*map)->tracked_position)};
   while (request.range.first < range.end) {
-    const auto next_index = fetch_repair_data(encode_value(request))
+    const auto next_index = fetch_repair_data(encode_value(request), round)
                                 .and_then(std::bind_front(decode_repair_response, request))
                                 .and_then([&](const RepairResponse& response) {
                                   // The responder may have applied a write that is still in the
@@ -120,6 +124,8 @@ void Repairer::repair_from_replica(FileId file_id, LogPosition position, BlockRa
                                       })) {
                                     static_cast<void>(hooks_.wait_until_applied());
                                   }
+                                  for (const RepairRun& run : response.runs)
+                                    round.supplied_ranges.push_back(run.range);
                                   return apply_repair_response(state_, request, response);
                                 });
     request.range.first = next_index.value_or(range.end);
@@ -161,19 +167,19 @@ void Repairer::repair_past_end(FileId file_id, uint64_t end_index) {
 }
 
 void Repairer::repair_runs(FileId file_id, LogPosition position, std::span<const BlockRun> runs,
-                           ReadMode failed_mode) {
+                           ReadMode failed_mode, Round& round) {
   BlockRange range;
   LogPosition change = 0;
   for (const BlockRun& run : runs) {
     if (repair_locally(run.pointer, failed_mode)) continue;
     if (run.range.first != range.end) {
-      repair_from_replica(file_id, position, range, std::exchange(change, 0));
+      repair_from_replica(file_id, position, range, std::exchange(change, 0), round);
       range.first = run.range.first;
     }
     range.end = run.range.end;
     change = std::max(change, run.pointer.change);
   }
-  repair_from_replica(file_id, position, range, change);
+  repair_from_replica(file_id, position, range, change, round);
   if (position == kCurrentPosition) repair_past_end(file_id, range.end);
 }
 
@@ -196,10 +202,20 @@ Repairer::Check Repairer::check_blocks(FileId file_id, LogPosition position, Blo
       restore_lost_blocks(state_, file_id, position, cover_runs(runs))) {
     runs = verify_blocks(cover_runs(runs), kBlocksPerCheck).damaged_runs;
   }
-  repair_runs(file_id, position, runs, mode);
-  // Below a repaired node there may be more blocks than one check reads.
-  const FileReader::Verification after =
-      verify_blocks(cover_runs(before.damaged_runs), kBlocksPerCheck);
+  FileReader::Verification after;
+  Round round;
+  do {
+    repair_runs(file_id, position, runs, mode, round);
+    // Below a repaired node there may be more blocks than one check reads.
+    after = verify_blocks(cover_runs(before.damaged_runs), kBlocksPerCheck);
+    runs = after.damaged_runs;
+    round.replica_index = std::exchange(round.next_replica_index, SIZE_MAX);
+  } while (!runs.empty() && round.replica_index != SIZE_MAX);
+  check.has_failed_repair =
+      !runs.empty() && std::ranges::any_of(round.supplied_ranges, [&](BlockRange supplied) {
+        return supplied.first <= runs.front().range.first &&
+               runs.front().range.first < supplied.end;
+      });
   if (after.next_index < cover_runs(before.damaged_runs).end) check.next_index = after.next_index;
   check.damaged_range = cover_runs(after.damaged_runs);
   const auto key = find_damage_key(file_id, position);
@@ -218,10 +234,14 @@ Repairer::Check Repairer::check_blocks(FileId file_id, LogPosition position, Blo
   return check;
 }
 
-void Repairer::repair_range(FileId file_id, LogPosition position, BlockRange range) {
+bool Repairer::repair_range(FileId file_id, LogPosition position, BlockRange range) {
+  bool has_failed_repair = false;
   while (range.first < range.end) {
-    range.first = check_blocks(file_id, position, range, nullptr, ReadMode::kBlocking).next_index;
+    const Check check = check_blocks(file_id, position, range, nullptr, ReadMode::kBlocking);
+    has_failed_repair |= check.has_failed_repair;
+    range.first = check.next_index;
   }
+  return has_failed_repair;
 }
 
 bool Repairer::repair_retained_ranges(FileId file_id) {
@@ -292,23 +312,42 @@ uint64_t Repairer::get_lost_length(FileId file_id, LogPosition position, uint64_
   return find_lost_blocks().clip_extent(offset, end_offset).length;
 }
 
+Duration Repairer::get_pending_read_duration() const {
+  const std::lock_guard lock{read_mutex_};
+  return read_start_times_.empty() ? Duration{} : BootClock::now() - read_start_times_.front();
+}
+
 IoResult<> Repairer::read_range(FileId file_id, LogPosition position, uint64_t offset,
                                 std::span<char> output) {
   const auto read_data = [&] {
-    return state_.read_version(file_id, position, ReadMode::kBlocking, [&](FileReader& reader) {
-      return reader.read_range(offset, output);
-    });
+    std::unique_lock lock{read_mutex_};
+    const auto start_time = read_start_times_.insert(read_start_times_.end(), BootClock::now());
+    lock.unlock();
+    auto result =
+        state_.read_version(file_id, position, ReadMode::kBlocking,
+                            [&](FileReader& reader) { return reader.read_range(offset, output); });
+    lock.lock();
+    read_start_times_.erase(start_time);
+    return result;
   };
   auto result = read_data();
   if (result || result.error().kind == IoErrorKind::kWouldBlock) return result;
-  // A write that is applied during a repair can make the fetched blocks obsolete.
+  // A write that is applied during a repair can make the fetched blocks obsolete, and further
+  // blocks can go bad meanwhile.
+  bool has_failed_repair = false;
   for (int count = 0; count < kMaxRepairAttemptCount; ++count) {
     const SharedBlockMap map = state_.find_map(file_id, position).value_or(nullptr);
-    repair_range(file_id, position, BlockRange::cover_extent({offset, output.size()}));
+    const uint64_t repaired_bytes = repaired_bytes_;
+    has_failed_repair =
+        repair_range(file_id, position, BlockRange::cover_extent({offset, output.size()}));
     result = read_data();
     if (result) return result;
-    if (state_.find_map(file_id, position).value_or(nullptr) == map) break;
+    if (state_.find_map(file_id, position).value_or(nullptr) == map &&
+        repaired_bytes_ == repaired_bytes)
+      break;
   }
+  // For another position, the replica may have supplied another version.
+  if (has_failed_repair && position == kCurrentPosition) ++failed_repair_count_;
   return make_io_error(result.error().kind, "cannot read {} bytes at offset {} of file {}: {}",
                        output.size(), offset, file_id, result.error().message);
 }

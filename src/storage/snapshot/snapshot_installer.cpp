@@ -16,9 +16,6 @@ using Phase = StateHeader::Phase;
 constexpr uint64_t kCheckpointIntervalBytes = uint64_t{128} << 20;
 /// Covers the blocks of one chunk, and those that the disk allocates ahead.
 constexpr uint64_t kMinAvailableBytes = uint64_t{128} << 20;
-/// A restored store skips epochs, so that it does not reuse the change attributes that its source
-/// issued after the backup.
-constexpr uint64_t kMinSkippedEpochs = 4096;
 
 std::string encode_manifest(const AppliedState& state, bool keeps_files) {
   ManifestHeader header{.snapshot_positions = state.list_snapshot_positions(),
@@ -196,6 +193,25 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     return disk_->create_log(anchor->log_bytes);
   }
 
+  /// Leaves the previous checkpoint, and its log unless that is damaged, valid until the next one.
+  IoResult<> prepare_kept_log() {
+    LogAnchor& anchor = state_->header.anchor;
+    // As in `rewind_store`, a new salt invalidates the frames in the log.
+    anchor.log_salt = log_salt_;
+    const uint64_t previous_size = anchor.log_bytes;
+    const uint64_t size = std::max(previous_size, options_.log_bytes);
+    if (!is_log_intact_) return disk_->create_log(anchor.log_bytes = size);
+    if (size == previous_size) return {};
+    const IoResult<> grown = disk_->resize_log(size)
+                                 .and_then([&] {
+                                   return zero_log(*disk_, {previous_size, size - previous_size});
+                                 })
+                                 .and_then([&] { return disk_->sync_log(); });
+    if (!grown) return disk_->resize_log(previous_size);
+    anchor.log_bytes = size;
+    return {};
+  }
+
   template <typename Row>
   void put_row(RowKey key, const Row& row) {
     state_->apply_operation({OperationKind::kPutRow, make_row_key<Row>(key), 0, encode_value(row)},
@@ -203,16 +219,12 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
   }
 
   IoResult<> complete_installation(LogCursor cursor) {
-    if (std::exchange(keeps_previous_store_, false)) {
-      // As in `rewind_store`, a new salt invalidates the frames in the log.
-      state_->header.anchor.log_salt = log_salt_;
-      if (!is_log_intact_ || state_->header.anchor.log_bytes < options_.log_bytes) {
-        RANGEFS_RETURN_IF_ERROR(discard_previous_store(false));
-      }
-    }
+    if (keeps_previous_store_) RANGEFS_RETURN_IF_ERROR(prepare_kept_log());
+    keeps_previous_store_ = false;
     if (use_ == SnapshotUse::kRestore) {
       const LogPosition backup_position = cursor.position;
-      cursor.position += (kMinSkippedEpochs + random_source_() % kMinSkippedEpochs) << kEpochShift;
+      cursor.position += (kMinSkippedEpochCount + random_source_() % kMinSkippedEpochCount)
+                         << kEpochShift;
       const EpochId id =
           generate_epoch_id(get_epoch(cursor.position), backup_position, options_.random_seed);
       state_->apply_operation(

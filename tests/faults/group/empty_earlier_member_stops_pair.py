@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A half-upgraded pair stops if its 0.4.0 member returns with an empty data directory.
+"""A half-upgraded pair stops if its 0.5.0 member returns with an empty data directory.
 
 With --control that member returns with this version.
 """

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The recovery from the loss of etcd's data stops a group in which one member is upgraded.
 
-No upgraded primary has served, so the members of 0.4.0 could follow. --control upgrades c, not a.
+No upgraded primary has served, so the members of 0.5.0 could follow. --control upgrades c, not a.
 """
 
 from group_harness import IS_CONTROL, PREVIOUS_PROGRAM, poll_until, run_scenario

@@ -26,8 +26,8 @@ from common import IS_CONTROL, PROGRAM, HarnessError, poll_until  # noqa: F401
 # A finalizer would wait without a timeout for a group that does not serve.
 rangefs.File.__del__ = rangefs.Client.__del__ = lambda self: None
 
-PREVIOUS_BUILD = common.get_build_directory("0.4.0")
-PREVIOUS_PROGRAM = common.get_program("0.4.0")
+PREVIOUS_BUILD = common.get_build_directory("0.5.0")
+PREVIOUS_PROGRAM = common.get_program("0.5.0")
 ETCD_ADDRESS = "127.0.1.100"
 ETCD_URL = f"http://{ETCD_ADDRESS}:2379"
 BASE_GROUP_ID = 61000
@@ -265,10 +265,10 @@ class Group(common.Workspace):
         )
 
     def commits_without(self, primary, name):
-        """Returns whether `primary` serves, and member `name` is no voter. 0.4.0 says in_sync."""
+        """Returns whether `primary` serves, and member `name` is no voter."""
         status = self.get_status(primary)
         return status.get("serving") and not any(
-            member["name"] == name and member.get("voter", member["in_sync"])
+            member["name"] == name and member["voter"]
             for member in status["members"]
         )
 

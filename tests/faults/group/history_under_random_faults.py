@@ -3,7 +3,7 @@
 
 Clients increment a counter under a lock, write and read single-writer registers, and try a lock
 that another client holds throughout. Each round injects up to three faults, of which at most one
-replaces a disk. --pair uses two members, --upgrade starts with 0.4.0 and upgrades one member every
+replaces a disk. --pair uses two members, --upgrade starts with 0.5.0 and upgrades one member every
 third round, --seed=N and --rounds=N select the schedule. --control injects no fault.
 """
 
@@ -147,7 +147,7 @@ def inject_faults(group, generator, programs, images):
 
 
 def run_test(group):
-    # An unplanned failover from the last member of 0.4.0 would exclude that member.
+    # An unplanned failover from the last member of 0.5.0 would exclude that member.
     if "--upgrade" not in sys.argv:
         group.use_default_timing()
     names = "ab" if "--pair" in sys.argv else "abc"
@@ -186,7 +186,7 @@ def run_test(group):
 
     for round_index in range(get_option("rounds", 15)):
         earlier_names = [name for name in names if programs[name] != PROGRAM]
-        # The last member of 0.4.0 cannot rejoin once two upgraded ones have served without it.
+        # The last member of 0.5.0 cannot rejoin once two upgraded ones have served without it.
         is_last = len(names) > 2 and len(earlier_names) == 1
         if earlier_names and (round_index % 3 == 2 or is_last):
             name = generator.choice(earlier_names)

@@ -4,18 +4,21 @@
 --control restarts it with the same release.
 """
 
-from group_harness import IS_CONTROL, PREVIOUS_PROGRAM, PROGRAM, run_scenario, wait_until
+import common
+from group_harness import IS_CONTROL, PROGRAM, run_scenario, wait_until
+
+OLD_PROGRAM = common.get_program("0.4.0")
 
 
 def run_test(group):
     group.write_config("ab")
     group.start_etcd()
-    group.start_members("ab", PREVIOUS_PROGRAM)
+    group.start_members("ab", OLD_PROGRAM)
     group.wait_for_primary()
     group.kill_processes("ab")
     group.delete_etcd_key()
     (group.directory / "b/replica.json").unlink()
-    for program in [PREVIOUS_PROGRAM] + 2 * [PREVIOUS_PROGRAM if IS_CONTROL else PROGRAM]:
+    for program in [OLD_PROGRAM] + 2 * [OLD_PROGRAM if IS_CONTROL else PROGRAM]:
         group.start_members("b", program, is_single_server=True)
         wait_until(
             lambda: group.processes["b"].poll() is not None

@@ -3,7 +3,7 @@
 
 The primary is cut off from the standbys, a client begins a write, and another reads the record.
 The writer is then killed. With --lock, both hold a lock, and the writer uses `write_and_release`.
---from-release runs 0.4.0's servers. --control lets the write commit before the partition.
+--from-release runs 0.5.0's servers. --control lets the write commit before the partition.
 """
 
 import subprocess

@@ -10,9 +10,9 @@ replica-rules.json. With --import, an offline import precedes the start of c.
 
 import sys
 
+import common
 from group_harness import (
     IS_CONTROL,
-    PREVIOUS_PROGRAM,
     PROGRAM,
     RECORD_SIZE,
     make_record,
@@ -23,6 +23,8 @@ from group_harness import (
     wait_until,
 )
 
+OLD_PROGRAM = common.get_program("0.4.0")
+
 
 def run_test(group):
     group.serve_options = ["--lease-seconds=5"]  # Each restart below has a grace period.
@@ -31,7 +33,7 @@ def run_test(group):
     else:
         group.write_config("abc")
         group.start_etcd()
-        group.start_members("abc", PREVIOUS_PROGRAM if "--from-release" in sys.argv else PROGRAM)
+        group.start_members("abc", OLD_PROGRAM if "--from-release" in sys.argv else PROGRAM)
         group.move_primary("a")
         with group.connect_client() as client, client.open("ledger", "c+") as ledger:
             ledger.write(0, make_record("written in the group"))

@@ -3,7 +3,7 @@
 
 primary_lease_milliseconds is changed from 10000 to 1000 in group.toml. The primary is cut off just
 before b restarts, and c stays as its witness. --control restarts b without the change.
-With --from-release, 0.4.0 runs until that restart.
+With --from-release, 0.5.0 runs until that restart.
 """
 
 import sys

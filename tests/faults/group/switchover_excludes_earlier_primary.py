@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""After a switchover from the last 0.4.0 member, that member must not get entries of this version.
+"""After a switchover from the last 0.5.0 member, that member must not get entries of this version.
 
 It either stays in sync and serves again, or `health` asks for its upgrade, after which it rejoins.
---control also leaves b on 0.4.0.
+--control also leaves b on 0.5.0.
 """
 
 from group_harness import IS_CONTROL, PREVIOUS_PROGRAM, poll_until, run_scenario

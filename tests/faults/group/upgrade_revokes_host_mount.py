@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""With client rules, the rolling upgrade from 0.4.0 revokes the mount of `serve --mount`.
+"""With client rules, the rolling upgrade from 0.5.0 revokes the mount of `serve --mount`.
 
 The rules admit one client address and the Unix socket, as in docs/security.md. The standbys are
-upgraded first. The primary's restart is a failover, and the new primary refuses the 0.4.0 mount.
-With --remount, a is upgraded and remounted first, and the 0.4.0 primary refuses the new mount.
+upgraded first. The primary's restart is a failover, and the new primary refuses the 0.5.0 mount.
+With --remount, a is upgraded and remounted first, and the 0.5.0 primary refuses the new mount.
 --control adds a rule for the members' addresses.
 """
 
@@ -44,7 +44,7 @@ def run_test(group):
         start_member(name, PREVIOUS_PROGRAM)
     group.move_primary("a")
     if "--remount" in sys.argv:
-        wait_until(lambda: os.path.ismount(mountpoint), "the mount of 0.4.0")
+        wait_until(lambda: os.path.ismount(mountpoint), "the mount of 0.5.0")
         group.stop_members("a")
         subprocess.run(["umount", "-c", mountpoint], check=True, timeout=20)
         start_member("a", PROGRAM)

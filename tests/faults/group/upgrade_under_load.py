@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""A group upgrades from 0.4.0 member by member, and its 0.4.0 clients lose no lock and no update.
+"""A group upgrades from 0.5.0 member by member, and its 0.5.0 clients lose no lock and no update.
 
 Two library clients and two programs on the mount of `serve --mount` increment one counter under a
 lock. Another program holds a lock throughout. --pair uses two members, --primary-last reverses the
 order, --kill uses SIGKILL, and --slow-standby delays c's syncs. With --failovers, the primary is
 also killed and restarted after each step.
---control restarts the members with 0.4.0.
+--control restarts the members with 0.5.0.
 """
 
 import os
@@ -48,7 +48,7 @@ while not os.path.exists(stop_path):
 
 
 def run_test(group):
-    # An unplanned failover from the last member of 0.4.0 would exclude that member.
+    # An unplanned failover from the last member of 0.5.0 would exclude that member.
     if "--failovers" not in sys.argv:
         group.use_default_timing()
     names = "ab" if "--pair" in sys.argv else "abc"
@@ -102,7 +102,7 @@ def run_test(group):
         if "--failovers" in sys.argv:
             primary = group.wait_for_primary()
             group.kill_processes(primary)
-            # The last member of 0.4.0 cannot rejoin once two upgraded ones have served without it.
+            # The last member of 0.5.0 cannot rejoin once two upgraded ones have served without it.
             if len(names) > 2 and not IS_CONTROL and list(programs.values()).count(PROGRAM) == 2:
                 programs[primary] = PROGRAM
             start_member(primary, programs[primary])

@@ -221,16 +221,12 @@ def check_upgrade(workspace):
     group = Group(workspace, "0.4.0", OPTIONS).start()
     tree = workspace.start_mount(group.address) + "/tree"
     create_sparse_ledger(tree)
-    primary = group.wait_in_sync()
-    for member in sorted(group.members, key=lambda member: member is primary):
+    write_at(tree + "/ledger", 0)
+    group.wait_in_sync()
+    for member in group.members:
         member.stop()
+    for member in group.members:
         member.start("current", waits=False)
-        wait_until(lambda: member.call_admin("status"), description="the member's start")
-        if member is not primary:
-            group.wait_in_sync()
-            result = member.run_command("admin", "set-quota", "/tree", "--bytes", "8K")
-            expect_equal("set-quota beside 0.4.0", "not serving" in result.stderr, True)
-            write_at(tree + "/ledger", 0)
     primary = group.wait_in_sync()
     set_quota(primary, "/tree", "--bytes", "8K")
     wait_until(lambda: "note" not in primary.call_admin("quotas"), description="the count")

@@ -1,6 +1,7 @@
 #include "simulation/model/replica.h"
 
 #include "base/check.h"
+#include "replication/core/log_conflict.h"
 #include "wire/xdr.h"
 
 namespace rangefs::simulation {
@@ -52,6 +53,7 @@ void ReplicaHost::end_process(Duration downtime) {
   primary_link_.reset();
   is_following_log_ = is_stepping_down_ = false;
   member_.reset();
+  received_commit_position_ = 0;
   role_ = {};
   ++etcd_request_number_;
   store_.close_store();
@@ -131,6 +133,7 @@ DiskState ReplicaHost::get_disk_state() const {
     state.tail = {get_epoch(store->get_last_position()), store->get_last_position()};
     state.durable_position = store->get_local_durable_position();
     state.is_promoted = is_primary();
+    state.received_commit_position = received_commit_position_;
   }
   return state;
 }
@@ -294,6 +297,7 @@ void ReplicaHost::answer_request(const Replica& replica, const LogRequest& reque
   scheduler_.trace("{} cannot follow from position {}", replica.name, request.cursor.position);
   if (answer.kind == LogStreamSender::Answer::Kind::kRewind) {
     return stream.link->send(host_, [standby, position = answer.fork_position] {
+      standby->check_rewind(position);
       RANGEFS_CHECK(standby->receiver_->receive_rewind(position));
       standby->request_log();
     });
@@ -301,6 +305,17 @@ void ReplicaHost::answer_request(const Replica& replica, const LogRequest& reque
   member_->record_stream_failure(role_.epoch, replica.name);
   if (!member_->may_overwrite(replica)) return close_stream(replica.name);
   stream.link->send(host_, [standby] { standby->request_snapshot(); });
+}
+
+// Within the assumptions, no member has a reason to stay out.
+void ReplicaHost::check_rewind(LogPosition position) {
+  if (has_log_conflict({.own_position = store_.get_store()->get_last_position(),
+                        .committed_position = member_->get_progress().committed_position,
+                        .primary_epoch = role_.epoch,
+                        .fork_position = position})) {
+    scheduler_.report_violation("data: {} rewinds past its committed position to {}",
+                                host_.get_name(), position);
+  }
 }
 
 void ReplicaHost::start_snapshot(const std::string& name, const std::string& manifest) {
@@ -393,6 +408,7 @@ void ReplicaHost::receive_snapshot_chunk(const std::string& chunk) {
 void ReplicaHost::receive_batch(const StreamBatch& batch) {
   is_following_log_ = true;
   if (!receiver_->receive_batch(batch)) return close_primary_link();
+  received_commit_position_ = batch.commit_position;
   if (batch.bytes.empty()) acknowledged_position_ = 0;  // A keepalive gets an answer.
   store_.wake_tasks();
   acknowledge_durable_position();

@@ -78,6 +78,7 @@ class ReplicaHost final : private ReplicaStorage {
   // The primary's side of a stream.
   void accept_stream(const std::shared_ptr<Link>& link, ReplicaHost& standby, Epoch epoch);
   void answer_request(const Replica& replica, const LogRequest& request);
+  void check_rewind(LogPosition position);
   void start_snapshot(const std::string& name, const std::string& manifest);
   /// Returns false if the stream cannot continue.
   bool send_stream_data(Stream& stream);
@@ -114,6 +115,7 @@ class ReplicaHost final : private ReplicaStorage {
   std::shared_ptr<Link> primary_link_;
   bool is_following_log_ = false;
   LogPosition acknowledged_position_ = 0;
+  LogPosition received_commit_position_ = 0;
   std::optional<LogStreamReceiver> receiver_;
   std::optional<DiskState> state_during_snapshot_;
 };
