@@ -252,7 +252,6 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
                                                             std::function<bool()> may_reply) {
   const std::function<bool()> has_lease = may_reply;
   if (shared_rules_) {
-    shared_rules_->confirm_rules(node_->read_etcd_entries(shared_rules_->list_keys()));
     may_reply = [this, has_lease] { return is_service_ready() && has_lease(); };
   }
   NfsServerOptions options = config_.nfs;

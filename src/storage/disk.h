@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/time.h"
 #include "storage/store_view.h"
 
 namespace rangefs {
@@ -88,6 +89,8 @@ class Disk {
   virtual IoResult<> read_blocks(uint64_t offset, std::span<char> output, ReadMode mode) = 0;
   /// Starts to load a range into the page cache, without waiting for it. Guarantees nothing.
   virtual void read_ahead(DataExtent /*extent*/) {}
+  /// The age of the oldest `read_blocks` that may be waiting for the device.
+  [[nodiscard]] virtual Duration get_pending_read_duration() const { return {}; }
   virtual IoResult<> write_blocks(uint64_t offset, std::string_view data) = 0;
   /// Returns the space of a range to the file system, if that supports holes.
   virtual void discard_blocks(DataExtent extent) = 0;

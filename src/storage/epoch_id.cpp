@@ -21,9 +21,10 @@ Ancestry find_ancestry(const HistoryPoint& point, std::span<const EpochId> ids,
         !ids.empty() && epoch < ids.front().epoch && point.position > ids.front().previous_end;
     return is_past_end ? Ancestry::kDiverged : Ancestry::kUnknown;
   }
+  if (point.last_id->is_of_failed_start()) return Ancestry::kUnknown;
   const auto next = std::ranges::upper_bound(ids, point.last_id->epoch, {}, &EpochId::epoch);
   if (next == ids.begin()) {
-    return ids.size() >= EpochId::kMaxCount ? Ancestry::kUnknown : Ancestry::kDiverged;
+    return ids.size() >= EpochId::kMaxCount ? Ancestry::kEvicted : Ancestry::kDiverged;
   }
   const EpochId& id = *std::prev(next);
   if (id.epoch != point.last_id->epoch || id.random_value != point.last_id->random_value) {

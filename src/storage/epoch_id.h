@@ -26,6 +26,9 @@ struct EpochId {
   /// known, the last position before `epoch`.
   LogPosition previous_end = 0;
   bool operator==(const EpochId&) const = default;
+
+  /// See `RecoveryStore::record_failed_start`.
+  [[nodiscard]] bool is_of_failed_start() const { return random_value == decltype(random_value){}; }
 };
 
 /// Whether an epoch has different IDs in the two lists, which must ascend by epoch.
@@ -40,7 +43,8 @@ struct HistoryPoint {
 enum class Ancestry : uint8_t {
   kAncestor,
   kDiverged,
-  kUnknown,  ///< The point's epoch has no ID, or is older than all that are kept.
+  kUnknown,  ///< The point's epoch has no ID, or no known end.
+  kEvicted,  ///< The point's ID is older than all that are kept.
 };
 
 /// Whether the log with the ascending `ids` passed through `point` on its way to `last_position`.

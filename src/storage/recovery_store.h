@@ -87,6 +87,9 @@ class RecoveryStore : public StoreReader {
   /// Gives the current epoch an ID, unless it has one. Returns the ID and a position that includes
   /// it. Like `convert_legacy_records`, it must precede the epoch's changes to files.
   virtual std::pair<EpochId, LogPosition> record_epoch_id() = 0;
+  /// No client has seen the current epoch's ID, and none will. Of consecutive such IDs, the log
+  /// keeps two, so that they do not evict those that clients have.
+  virtual void record_failed_start() = 0;
   /// Whether this log has passed through `point`.
   [[nodiscard]] virtual Ancestry find_ancestry(const HistoryPoint& point) const = 0;
   /// A client has seen a durable position that this log lacks. Only counted, until the store

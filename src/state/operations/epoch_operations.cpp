@@ -13,10 +13,10 @@ Status execute_operation(Compound& compound, const nfs::CheckEpochArgs& args) {
   nfs::CheckEpochResult result{.current = {id.epoch, id.random_value}};
   if (args.previous) {
     const EpochId previous_id{args.previous->number, args.previous->random_value};
-    result.is_rolled_back =
-        store.find_ancestry({previous_id, args.durable_position}) == Ancestry::kDiverged;
+    const Ancestry ancestry = store.find_ancestry({previous_id, args.durable_position});
+    result.is_rolled_back = ancestry == Ancestry::kDiverged || ancestry == Ancestry::kEvicted;
     // A restore, or a group's new start from one copy, is the administrator's choice.
-    if (result.is_rolled_back && id.epoch < previous_id.epoch + kMinSkippedEpochCount) {
+    if (ancestry == Ancestry::kDiverged && id.epoch < previous_id.epoch + kMinSkippedEpochCount) {
       store.count_rollback_report();
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 #include <mutex>
 
 #include "storage/directory/residency_reader.h"
@@ -20,6 +21,7 @@ class BlockFiles {
 
   IoResult<> read_blocks(uint64_t offset, std::span<char> output, ReadMode mode);
   void read_ahead(DataExtent extent);
+  [[nodiscard]] Duration get_pending_read_duration() const;
   IoResult<> write_blocks(uint64_t offset, std::string_view data);
   void discard_blocks(DataExtent extent);
   void write_back_blocks(Disk::ProgressCallback on_progress);
@@ -66,6 +68,8 @@ class BlockFiles {
   /// On overlayfs or with DAX, cachestat(2) never finds a page.
   std::atomic<bool> reports_cached_pages_ = false;
   ResidencyReader residency_reader_;
+  mutable std::mutex read_mutex_;
+  std::list<TimePoint> read_start_times_;  ///< Of the pending reads that may block, oldest first.
   std::mutex mutex_;
   std::vector<DataExtent> dirty_ranges_;
   /// The kernel reports a writeback error once, to whichever call waits first.

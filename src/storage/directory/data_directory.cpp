@@ -159,6 +159,10 @@ class DataDirectory final : public Disk {
   IoResult<> read_blocks(uint64_t offset, std::span<char> output, ReadMode mode) override {
     return select_files(offset).read_blocks(offset % kHistoryOffset, output, mode);
   }
+  [[nodiscard]] Duration get_pending_read_duration() const override {
+    return std::max(block_files_->get_pending_read_duration(),
+                    history_files_->get_pending_read_duration());
+  }
   void read_ahead(DataExtent extent) override {
     select_files(extent.offset).read_ahead({extent.offset % kHistoryOffset, extent.length});
   }

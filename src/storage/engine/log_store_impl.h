@@ -55,6 +55,7 @@ class LogStoreImpl final : public LogStore {
   // record_calls.cpp
   bool convert_legacy_records() override;
   std::pair<EpochId, LogPosition> record_epoch_id() override;
+  void record_failed_start() override;
   [[nodiscard]] Ancestry find_ancestry(const HistoryPoint& point) const override;
   void count_rollback_report() override { ++rollback_report_count_; }
   [[nodiscard]] std::vector<EpochId> list_epoch_ids() const override;

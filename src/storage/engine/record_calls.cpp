@@ -34,6 +34,23 @@ std::pair<EpochId, LogPosition> LogStoreImpl::record_epoch_id() {
   return {id, commit_operations(lock)};
 }
 
+// The first of the two has the end of the last epoch that served.
+void LogStoreImpl::record_failed_start() {
+  EpochId id = record_epoch_id().first;
+  id.random_value = {};
+  Lock lock{*log_};
+  if (state_.epoch_ids.size() >= 3) {
+    const EpochId& previous = std::prev(state_.epoch_ids.end(), 2)->second;
+    if (previous.is_of_failed_start() &&
+        std::prev(state_.epoch_ids.end(), 3)->second.is_of_failed_start()) {
+      id.previous_end = previous.previous_end;
+      operations_.erase_row(make_epoch_key(previous.epoch));
+    }
+  }
+  operations_.put_value(make_epoch_key(id.epoch), id);
+  commit_operations(lock);
+}
+
 Ancestry LogStoreImpl::find_ancestry(const HistoryPoint& point) const {
   return rangefs::find_ancestry(point, list_epoch_ids(), get_last_position());
 }

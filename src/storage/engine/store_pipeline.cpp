@@ -490,7 +490,7 @@ StoreStatistics StorePipeline::get_statistics() {
   statistics.scrubbed_bytes = scrubbed_bytes_;
   statistics.repaired_bytes = repairer_.get_repaired_bytes();
   statistics.failed_repair_count = repairer_.get_failed_repair_count();
-  statistics.pending_read_nanoseconds = repairer_.get_pending_read_duration().count();
+  statistics.pending_read_nanoseconds = applied_.disk.get_pending_read_duration().count();
   statistics.damaged_file_count = applied_.damage.list_confirmed_entries().size();
   return statistics;
 }

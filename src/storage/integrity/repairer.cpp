@@ -312,23 +312,12 @@ uint64_t Repairer::get_lost_length(FileId file_id, LogPosition position, uint64_
   return find_lost_blocks().clip_extent(offset, end_offset).length;
 }
 
-Duration Repairer::get_pending_read_duration() const {
-  const std::lock_guard lock{read_mutex_};
-  return read_start_times_.empty() ? Duration{} : BootClock::now() - read_start_times_.front();
-}
-
 IoResult<> Repairer::read_range(FileId file_id, LogPosition position, uint64_t offset,
                                 std::span<char> output) {
   const auto read_data = [&] {
-    std::unique_lock lock{read_mutex_};
-    const auto start_time = read_start_times_.insert(read_start_times_.end(), BootClock::now());
-    lock.unlock();
-    auto result =
-        state_.read_version(file_id, position, ReadMode::kBlocking,
-                            [&](FileReader& reader) { return reader.read_range(offset, output); });
-    lock.lock();
-    read_start_times_.erase(start_time);
-    return result;
+    return state_.read_version(file_id, position, ReadMode::kBlocking, [&](FileReader& reader) {
+      return reader.read_range(offset, output);
+    });
   };
   auto result = read_data();
   if (result || result.error().kind == IoErrorKind::kWouldBlock) return result;

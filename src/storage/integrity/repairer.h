@@ -1,6 +1,5 @@
 #pragma once
 
-#include <list>
 #include <shared_mutex>
 
 #include "storage/apply/applied_state.h"
@@ -51,7 +50,6 @@ class Repairer {
   [[nodiscard]] uint64_t get_repaired_bytes() const { return repaired_bytes_; }
   // See StoreStatistics.
   [[nodiscard]] uint64_t get_failed_repair_count() const { return failed_repair_count_; }
-  [[nodiscard]] Duration get_pending_read_duration() const;
 
  private:
   /// One pass over the damage of a check. What it leaves is asked of the replicas that follow.
@@ -84,8 +82,6 @@ class Repairer {
   const Hooks hooks_;
   std::atomic<uint64_t> repaired_bytes_ = 0;
   std::atomic<uint64_t> failed_repair_count_ = 0;
-  mutable std::mutex read_mutex_;
-  std::list<TimePoint> read_start_times_;  ///< Of the pending reads, oldest first.
   std::shared_mutex source_mutex_;
   RepairSource source_;
   std::mutex history_mutex_;  ///< Held while a history is rebuilt.
