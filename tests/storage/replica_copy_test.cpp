@@ -87,7 +87,23 @@ TEST(EpochIdTest, OnlyTheLatestAreKept) {
   const std::vector<EpochId> ids = node.store->list_epoch_ids();
   EXPECT_EQ(ids.size(), EpochId::kMaxCount);
   EXPECT_EQ(ids.front().epoch, 3);
-  EXPECT_EQ(node.store->find_ancestry({EpochId{2}, ids.front().previous_end}), Ancestry::kUnknown);
+  EXPECT_EQ(node.store->find_ancestry({EpochId{2, {2}}, ids.front().previous_end}),
+            Ancestry::kEvicted);
+}
+
+TEST(EpochIdTest, FailedStartsDoNotHideARollback) {
+  Node node{1};
+  promote_node(node, 1);
+  const auto [id, position] = node.store->record_epoch_id();
+  for (uint64_t epoch = 2; epoch <= EpochId::kMaxCount + 4; ++epoch) {
+    unwrap(node.store->write_checkpoint());
+    node.open_store();
+    promote_node(node, epoch);
+    node.store->record_failed_start();
+  }
+  EXPECT_EQ(node.store->list_epoch_ids().size(), 3);
+  EXPECT_EQ(node.store->find_ancestry({id, position}), Ancestry::kAncestor);
+  EXPECT_EQ(node.store->find_ancestry({id, position + 1}), Ancestry::kDiverged);
 }
 
 TEST(EpochIdTest, FindsTheAncestryOfAPoint) {

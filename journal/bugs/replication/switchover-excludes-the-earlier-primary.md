@@ -1,4 +1,4 @@
-# A switchover excludes the last member of 0.3.0 (7.22, open, attempt failed)
+# A switchover excludes the last member of 0.3.0 (7.22)
 
 Found by an independent model tester of the operator's procedures. After `admin switchover` on that member, it cannot rejoin until it
 is upgraded.
@@ -9,4 +9,10 @@ is upgraded.
 because the role returned to that member. With 150 ms added to each of its syncs it was excluded as before, in 3 of 3 runs: the successor
 waits for only one standby timeout. A longer wait would delay the handover from a stalled disk. It was undone.
 
-**Test.** `group/switchover_excludes_earlier_primary`
+**Fix.** The successor does not raise the log's version while it gets heartbeats from a member of an earlier one, for at most 1 s. That member joins,
+and gets the role back. Members of 0.4.0 are now refused for [another reason](old-image-shortened-a-promise.md), so this concerns 0.5.0.
+
+**Cost.** A handover from a stalled disk of an earlier version takes 1 s longer, and one on SIGTERM lasts until 150 ms after its last heartbeat.
+A member that needs longer than 1 s to follow is still excluded.
+
+**Test.** `TheLastMemberOfAnEarlierVersionStaysAVoterAfterItsHandover`, `group/switchover_excludes_earlier_primary`

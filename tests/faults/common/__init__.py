@@ -11,7 +11,7 @@ from common.scenario import IS_CONTROL, report_scenario
 from common.waiting import BackgroundCall, HarnessError, poll_until, wait_until
 from common.workspace import Workspace, is_mounted
 
-# With the default of 400 ms, a brief stall of the host can replace the primary that a script uses.
+# With the 400 ms of a majority, a brief stall of the host can replace a script's primary.
 PRIMARY_LEASE_SETTING = "primary_lease_milliseconds = 1000"
 
 __all__ = [

@@ -20,7 +20,10 @@ def run_test(group):
     group.write_config("abc")
     group.start_etcd()
     group.start_members("abc")
-    primary = poll_until(lambda: group.find_primary("abc"), 40)
+    primary = poll_until(lambda: group.find_primary("abc"), 20)
+    if primary:
+        with group.connect_client() as client, client.open("ledger", "c+") as ledger:
+            ledger.write(0, b"posted")
     return bool(primary), "the group serves", group.describe_member("a")
 
 

@@ -7,7 +7,7 @@ With --control the members return instead.
 
 import os
 
-from group_harness import IS_CONTROL, run_scenario, wait_until
+from group_harness import IS_CONTROL, poll_until, run_scenario, wait_until
 from host_mount_holder import create_mountpoint
 
 SERVE_OPTIONS = ["--lease-seconds=3", "--no-root-squash"]
@@ -36,6 +36,10 @@ def run_test(group):
         group.start_members("b", is_single_server=True)
     wait_until(lambda: group.run_command("b", "admin", "status").returncode == 0, "the server")
 
+    with group.connect_client("b") as client, client.open("foreign", "c+") as file:
+        file.write(0, b"foreign data")
+    command = 'until cat "$0/foreign"; do sleep 0.5; done'
+    group.start_process("reader", ["sh", "-c", command, mountpoint])
     # The command repeats, because an error while the mount reconnects is not a refusal.
     command = 'until echo posted >"$0/new" && sync "$0/new"; do sleep 0.5; done'
     group.start_process("writer", ["sh", "-c", command, mountpoint])
@@ -45,7 +49,9 @@ def run_test(group):
         "the write or a refusal",
     )
     has_file = "new" in group.connect_client("b").list_directory()
-    return has_file == IS_CONTROL, f"has_file={IS_CONTROL}", f"{has_file=}"
+    has_read = bool(poll_until(lambda: "foreign data" in group.read_log("reader"), 3))
+    expected = f"has_file={IS_CONTROL} has_read={IS_CONTROL}"
+    return has_file == has_read == IS_CONTROL, expected, f"{has_file=} {has_read=}"
 
 
 run_scenario(run_test)

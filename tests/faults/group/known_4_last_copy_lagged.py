@@ -1,12 +1,14 @@
 #!/usr/bin/env python3
 """The last surviving copy is listed as in sync, but lacks acknowledged writes.
 
-c's syncs take 60 ms. a and b are lost just after their log stream to c has stalled. --control sets
-lag_tolerance_milliseconds so that c never counts as slow.
+c's syncs take 60 ms. a and b are lost just after their log stream to c has stalled. If c has left
+the in-sync set, the last copy is b. --never-slow and --control set lag_tolerance_milliseconds so
+that c never counts as slow.
 """
 
 import itertools
 import json
+import sys
 import threading
 import time
 
@@ -15,7 +17,7 @@ from group_harness import IS_CONTROL, run_scenario, wait_until
 
 
 def run_test(group):
-    if IS_CONTROL:
+    if IS_CONTROL or "--never-slow" in sys.argv:
         group.group_settings.append("lag_tolerance_milliseconds = 60000")
     group.enable_disk_faults()
     group.start_group("abc")
@@ -42,18 +44,17 @@ def run_test(group):
     state = json.loads(
         group.run_etcdctl("get", "--print-value-only", "/rangefs/groups/main").stdout
     )
-    if "c" not in [replica["name"] for replica in state["in_sync"]]:
-        return True, "c has every write, or is not in sync", "c is not in sync"
+    survivor = max(replica["name"] for replica in state["in_sync"])
 
     group.set_disk_fault("c", None)
-    group.delete_data("ab")
+    group.delete_data("abc".replace(survivor, ""))
     group.delete_etcd_key()
     group.start_members("abc")
     group.wait_for_primary()
     group.stop_members("abc")
-    check_member_export(group.run_command("c", "export", group.directory / "exported"))
+    check_member_export(group.run_command(survivor, "export", group.directory / "exported"))
     count = int((group.directory / "exported/ledger").read_bytes())
-    expected = f"c, which was listed as in sync, has write {acknowledged_counts[-1]}"
+    expected = f"{survivor}, which was listed as in sync, has write {acknowledged_counts[-1]}"
     return count >= acknowledged_counts[-1], expected, f"its last write is {count}"
 
 

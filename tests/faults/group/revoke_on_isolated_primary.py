@@ -25,7 +25,8 @@ def run_test(group):
     print(result.stdout + result.stderr)
     expected = "the command fails, or the holder's next write is refused"
     if result.returncode != 0:
-        return True, expected, f"status {result.returncode}"
+        is_refused = not IS_CONTROL and "not serving" in result.stderr
+        return is_refused, expected, f"status {result.returncode}: {result.stderr}"
     group.restore_network()
     group.wait_for_primary()
     time.sleep(2)

@@ -3,7 +3,8 @@
 
 primary_lease_milliseconds is changed from 10000 to 1000 in group.toml. The primary is cut off just
 before b restarts, and c stays as its witness. --control restarts b without the change.
-With --from-release, 0.5.0 runs until that restart.
+With --from-release, 0.5.0 runs until that restart. With --both, c restarts too, and the two must
+not serve while the primary does.
 """
 
 import sys
@@ -14,6 +15,7 @@ from group_harness import (
     PROGRAM,
     call_with_timeout,
     make_record,
+    poll_until,
     run_scenario,
 )
 
@@ -33,8 +35,14 @@ def run_test(group):
     if not IS_CONTROL:
         group.group_settings = ["primary_lease_milliseconds = 1000"]
         group.write_config("abc")
-    group.stop_members("b")
-    group.start_members("b")
+    restarted = "bc" if "--both" in sys.argv else "b"
+    group.stop_members(restarted)
+    group.start_members(restarted)
+    if restarted == "bc" and not poll_until(lambda: group.find_primary(candidates="bc"), 12):
+        group.stop_members("a")
+        group.restore_network()
+        group.start_members("a")
+        group.move_primary("b")
     primary = group.wait_for_primary("bc")
     with group.connect_client(primary) as client, client.open("ledger") as ledger:
         ledger.append(make_record("second"))

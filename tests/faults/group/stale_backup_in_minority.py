@@ -31,7 +31,8 @@ def run_test(group):
     backup = group.run_command("b", "backup", backup_path)
     expected = "the backup fails, or has the record 'during the partition'"
     if backup.returncode != 0:
-        return True, expected, f"status {backup.returncode}: {backup.stderr.strip()}"
+        is_refused = "may lack recent changes" in backup.stderr
+        return is_refused, expected, f"status {backup.returncode}: {backup.stderr.strip()}"
     group.check_command("restored", "restore", backup_path)
     group.check_command("restored", "export", group.directory / "exported")
     record = parse_record((group.directory / "exported/ledger").read_bytes())

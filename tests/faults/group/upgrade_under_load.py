@@ -110,6 +110,11 @@ def run_test(group):
             if not wait_for_increments():
                 outputs = [group.read_log(worker)[-200:] for worker in workers]
                 return False, f"each worker continues after the failover from {primary}", outputs
+    if not IS_CONTROL:
+        wait_until(
+            lambda: group.get_status(group.wait_for_primary()).get("commit") == "all",
+            "the default commit rule of this version",
+        )
     stop_path.touch()
     for worker in workers:
         if group.processes[worker].wait(60) != 0:
