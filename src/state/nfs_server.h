@@ -49,6 +49,12 @@ class NfsServer {
   void handle_disconnect(const std::shared_ptr<Connection>& connection);
   /// Advances lease time and runs the timers. Calls must not overlap.
   void advance_time(TimePoint now);
+  /// A request is arriving on `connection`, or the transport delays it for lack of memory. Its
+  /// client is then not silent.
+  void record_delayed_request(Connection& connection);
+  /// New connections wait for the server. Call it before `advance_time`, whose interval then does
+  /// not count as the silence of a client without a connection.
+  void record_handshake_backlog();
 
   /// Replaces the locations of the referrals. The directories on their paths, and on the
   /// `local_paths` of this server's volumes, cannot be renamed. `lost_paths` are those of other
@@ -61,6 +67,7 @@ class NfsServer {
   void set_volume_parents(const std::optional<VolumeParents>& parents);
   /// A lookup that would give the filehandle of one of these directories gets NFS4ERR_DELAY.
   void set_withheld_paths(std::set<std::string> paths);
+  void set_abandoned_volumes(AbandonedVolumes volumes);
   /// The changes that wait until the groups below them enforce them. One leaves the list only when
   /// the store has it, or when it will not be made.
   [[nodiscard]] std::vector<ParentRestriction> list_parent_restrictions();
