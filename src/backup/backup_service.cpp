@@ -135,13 +135,15 @@ void add_backup_command(AdminService& admin, const std::filesystem::path& data_d
           return tl::make_unexpected(
               fmt::format("{} backups are running already", kMaxBackupCount));
         }
-        if (!request.arguments.contains("snapshot")) {
-          RANGEFS_RETURN_IF_ERROR(admin.wait_for_resent_writes(request));
-        }
+        // This waits through a failover, so it must precede the waits for the grace period.
         const IoResult<> sent = acquire_store().and_then([&](const auto& reference) -> IoResult<> {
           const bool is_standby = !admin.get_server_slot().get_server();
           if (!request.arguments.contains("snapshot") && is_standby) {
             RANGEFS_RETURN_IF_ERROR(wait_for_primary_grace(*reference, request));
+          }
+          if (!request.arguments.contains("snapshot") && !is_standby) {
+            const auto waited = admin.wait_for_resent_writes(request, reference->stop_token);
+            if (!waited) return make_io_error(IoErrorKind::kIo, "{}", waited.error());
           }
           return serve_backup(data_directory, *reference, request, is_standby);
         });

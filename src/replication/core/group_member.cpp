@@ -390,10 +390,11 @@ Role GroupMember::get_role() const {
 std::optional<uint64_t> GroupMember::find_primary_position(TimePoint time, TimePoint now) const {
   const Heartbeat* peer =
       view_.state ? view_.find_reachable_peer(view_.state->primary, now) : nullptr;
-  if (peer == nullptr || peer->echo_time < time || !peer->is_primary || !peer->holds_lease) {
+  if (peer == nullptr || peer->echo_time < time || !peer->is_primary || !peer->holds_lease ||
+      peer->is_service_starting) {
     return std::nullopt;
   }
-  return view_.state->commits_on_majority ? peer->disk.tail.position : peer->disk.durable_position;
+  return peer->disk.tail.position;
 }
 
 bool GroupMember::is_primary_serving(TimePoint now) const {

@@ -164,8 +164,9 @@ class GroupMember {
   [[nodiscard]] const Heartbeat* find_reachable_peer(const std::string& name, TimePoint now) const {
     return view_.find_reachable_peer(name, now);
   }
-  /// A position that covers every entry that was acknowledged before `time`. Absent until the
-  /// primary has reported since then, while it held its lease.
+  /// A position that covers every entry that was acknowledged before `time`, stable or not. Absent
+  /// until the primary has reported since then, while it held its lease and its service had
+  /// started.
   [[nodiscard]] std::optional<uint64_t> find_primary_position(TimePoint time, TimePoint now) const;
   /// Whether the primary of the current epoch, this member or a reachable one, may reply.
   [[nodiscard]] bool is_primary_serving(TimePoint now) const;

@@ -168,6 +168,8 @@ struct Heartbeat {
   LogTail final_commit;            ///< See GroupView.
   /// From a primary: for how long each member has lacked a committed entry.
   std::map<std::string, Duration> lags;
+  /// From a primary: its log does not show yet whether clients may resend writes.
+  bool is_service_starting = false;
   GroupProgress progress;      ///< Of the store on `disk`.
   std::string sender_address;  ///< For a recipient whose configuration lacks the sender.
 };

@@ -177,7 +177,10 @@ void Coordinator::update_member(Action action) {
     etcd_condition_.notify_all();
   }
   for (Heartbeat& heartbeat : effects.heartbeats) {
-    if (heartbeat.is_primary) heartbeat.nfs_addresses = config_.list_nfs_addresses();
+    if (heartbeat.is_primary) {
+      heartbeat.nfs_addresses = config_.list_nfs_addresses();
+      heartbeat.is_service_starting = !has_started_service(member_);
+    }
     adopt_member_list(heartbeat);
     log_slow_members(heartbeat.slow_members);
     if (network_ != nullptr) network_->post_heartbeat(std::move(heartbeat));
@@ -475,6 +478,10 @@ void Coordinator::set_primary_store(Epoch epoch, LogStore* store) {
   primary_store_ = store;
   published_position_ = published_remote_position_ = 0;
   publish_commit();
+}
+
+void Coordinator::record_service_start(Epoch epoch) {
+  update_member([&](GroupMember&, TimePoint) { service_epoch_ = epoch; });
 }
 
 void Coordinator::report_catch_up(const std::string& member, const SnapshotProgress* progress) {

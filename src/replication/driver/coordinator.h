@@ -99,6 +99,11 @@ class Coordinator {
   std::pair<Role, std::stop_source> get_role();
   /// Until the next call, `store` (which may be null) receives the commit positions of `epoch`.
   void set_primary_store(Epoch epoch, LogStore* store);
+  void record_service_start(Epoch epoch);
+  /// Whether that was called for the current epoch. Only for an Action or Predicate.
+  [[nodiscard]] bool has_started_service(const GroupMember& member) const {
+    return member.may_serve() && member.get_state()->epoch == service_epoch_;
+  }
   /// Lower bounds of the last positions passed to that store. Takes no mutex.
   [[nodiscard]] CommitPositions get_commit_positions() const {
     return {published_position_, published_remote_position_};
@@ -173,6 +178,7 @@ class Coordinator {
   GroupMember member_;
   PeerNetwork* network_ = nullptr;
   LogStore* primary_store_ = nullptr;
+  Epoch service_epoch_ = 0;
   Role role_;
   std::stop_source role_source_;
   std::shared_ptr<PendingRequest> etcd_request_;  ///< Null once it is answered.

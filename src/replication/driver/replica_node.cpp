@@ -170,7 +170,8 @@ IoResult<> ReplicaNode::wait_for_acknowledged_entries() {
   if (coordinator_->wait_until(
           {}, 3 * config_.timing.get_stall_timeout(), [&](const GroupMember& member) {
             if (!position) position = member.find_primary_position(start_time, BootClock::now());
-            return (member.may_serve() && BootClock::now() < member.get_lease_deadline()) ||
+            return (coordinator_->has_started_service(member) &&
+                    BootClock::now() < member.get_lease_deadline()) ||
                    (position && disk_->get_state().durable_position >= *position);
           })) {
     return {};
@@ -293,6 +294,7 @@ IoResult<> ReplicaNode::run_primary(Epoch epoch, const std::stop_token& stop_tok
         hooks_.start_service(store, [this, epoch] { return coordinator_->may_reply(epoch); });
     is_serving = started.has_value();
     if (started) {
+      coordinator_->record_service_start(epoch);
       spdlog::info("serving as the primary of epoch {}", epoch);
       watch_primary_store(store, stop_token);
     } else {
