@@ -85,8 +85,9 @@ tl::expected<void, std::string> ServerDaemon::start_single_server() {
   host_witness_ = HostWitnessFile::open_file(
       config_.data_directory,
       std::ranges::any_of(config_.transport.listen_endpoints, &Endpoint::is_unix));
-  RANGEFS_RETURN_IF_ERROR(start_admin());
-  RANGEFS_RETURN_IF_ERROR(start_service(*store_, {}));
+  const auto started = start_admin().and_then([&] { return start_service(*store_, {}); });
+  if (!started) store_->record_failed_start();
+  RANGEFS_RETURN_IF_ERROR(started);
   return start_mount({format_endpoint(config_.get_mount_endpoint())});
 }
 
@@ -264,6 +265,7 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
                                                             std::function<bool()> may_reply) {
   const std::function<bool()> has_lease = may_reply;
   if (shared_rules_) {
+    shared_rules_->confirm_rules(node_->read_etcd_entries(shared_rules_->list_keys()));
     may_reply = [this, has_lease] { return is_service_ready() && has_lease(); };
   }
   NfsServerOptions options = config_.nfs;
