@@ -4,11 +4,11 @@ Found by the model tester "group". Reads waited without a bound, and `health` wa
 
 **Cause.** Only pending writes were watched.
 
-**Fix.** `BlockFiles` keeps the start times of its blocking reads. A primary hands over when the oldest reaches the disk timeout.
+**Fix.** `BlockFiles` keeps the start times of its reads. A primary hands over when the oldest reaches the disk timeout.
 
-**Failed attempt.** I first timed `Repairer::read_range`. The case still failed under both commit rules, because small reads go through the
-prefetcher's batches.
+**Failed attempts.** I first timed `Repairer::read_range`. The case still failed, and again when I timed only the pool's blocking reads.
+Where the file system lacks RWF_NOWAIT, a read of a block that seems cached is an ordinary call, and can stall too.
 
-**Cost.** Two mutex operations for each read that may block.
+**Cost.** One uncontended compare-and-swap and a coarse clock for each read of the pool.
 
 **Test.** `group/stalled_reads_keep_their_primary`.

@@ -135,24 +135,10 @@ IoResult<> BlockFiles::read_file_part(uint64_t offset, std::span<char> output, R
 
 IoResult<> BlockFiles::read_blocks(uint64_t offset, std::span<char> output, ReadMode mode) {
   const size_t size = std::min(output.size(), kFileSize - offset % kFileSize);
-  std::list<TimePoint>::iterator start_time;
-  if (mode != ReadMode::kCachedOnly) {
-    const std::lock_guard lock{read_mutex_};
-    start_time = read_start_times_.insert(read_start_times_.end(), BootClock::now());
-  }
-  const IoResult<> result = read_file_part(offset, output.first(size), mode);
-  if (mode != ReadMode::kCachedOnly) {
-    const std::lock_guard lock{read_mutex_};
-    read_start_times_.erase(start_time);
-  }
-  RANGEFS_RETURN_IF_ERROR(result);
+  RANGEFS_RETURN_IF_ERROR(
+      pending_reads_.track_read([&] { return read_file_part(offset, output.first(size), mode); }));
   return size == output.size() ? IoResult<>{}
                                : read_blocks(offset + size, output.subspan(size), mode);
-}
-
-Duration BlockFiles::get_pending_read_duration() const {
-  const std::lock_guard lock{read_mutex_};
-  return read_start_times_.empty() ? Duration{} : BootClock::now() - read_start_times_.front();
 }
 
 void BlockFiles::read_ahead(DataExtent extent) {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <atomic>
-#include <list>
 #include <mutex>
 
+#include "storage/directory/pending_reads.h"
 #include "storage/directory/residency_reader.h"
 #include "storage/worker.h"
 
@@ -21,7 +21,9 @@ class BlockFiles {
 
   IoResult<> read_blocks(uint64_t offset, std::span<char> output, ReadMode mode);
   void read_ahead(DataExtent extent);
-  [[nodiscard]] Duration get_pending_read_duration() const;
+  [[nodiscard]] Duration get_pending_read_duration() const {
+    return pending_reads_.get_longest_duration();
+  }
   IoResult<> write_blocks(uint64_t offset, std::string_view data);
   void discard_blocks(DataExtent extent);
   void write_back_blocks(Disk::ProgressCallback on_progress);
@@ -68,8 +70,7 @@ class BlockFiles {
   /// On overlayfs or with DAX, cachestat(2) never finds a page.
   std::atomic<bool> reports_cached_pages_ = false;
   ResidencyReader residency_reader_;
-  mutable std::mutex read_mutex_;
-  std::list<TimePoint> read_start_times_;  ///< Of the pending reads that may block, oldest first.
+  PendingReads pending_reads_;  ///< Also the cached ones, which can block on some file systems.
   std::mutex mutex_;
   std::vector<DataExtent> dirty_ranges_;
   /// The kernel reports a writeback error once, to whichever call waits first.
