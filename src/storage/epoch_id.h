@@ -9,6 +9,10 @@
 
 namespace rangefs {
 
+/// A store that continues from a backup, or from a copy without its group's state, skips at least
+/// as many epochs. So it reuses no position or change attribute that an absent copy has issued.
+inline constexpr uint64_t kMinSkippedEpochCount = 4096;
+
 /// Names one run of an epoch. After the rollback of every copy of a store, the same epoch runs
 /// again, and can repeat log positions that replicas, backups and clients still hold.
 ///
@@ -22,6 +26,9 @@ struct EpochId {
   /// known, the last position before `epoch`.
   LogPosition previous_end = 0;
   bool operator==(const EpochId&) const = default;
+
+  /// See `RecoveryStore::record_failed_start`.
+  [[nodiscard]] bool is_of_failed_start() const { return random_value == decltype(random_value){}; }
 };
 
 /// Whether an epoch has different IDs in the two lists, which must ascend by epoch.
@@ -36,7 +43,8 @@ struct HistoryPoint {
 enum class Ancestry : uint8_t {
   kAncestor,
   kDiverged,
-  kUnknown,  ///< The point's epoch has no ID, or is older than all that are kept.
+  kUnknown,  ///< The point's epoch has no ID, or no known end.
+  kEvicted,  ///< The point's ID is older than all that are kept.
 };
 
 /// Whether the log with the ascending `ids` passed through `point` on its way to `last_position`.

@@ -135,7 +135,8 @@ IoResult<> BlockFiles::read_file_part(uint64_t offset, std::span<char> output, R
 
 IoResult<> BlockFiles::read_blocks(uint64_t offset, std::span<char> output, ReadMode mode) {
   const size_t size = std::min(output.size(), kFileSize - offset % kFileSize);
-  RANGEFS_RETURN_IF_ERROR(read_file_part(offset, output.first(size), mode));
+  RANGEFS_RETURN_IF_ERROR(
+      pending_reads_.track_read([&] { return read_file_part(offset, output.first(size), mode); }));
   return size == output.size() ? IoResult<>{}
                                : read_blocks(offset + size, output.subspan(size), mode);
 }
