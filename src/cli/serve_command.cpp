@@ -20,20 +20,24 @@ namespace {
 
 constexpr const char* kLogPattern = "%Y-%m-%d %H:%M:%S.%e %^%l%$: %v";
 
-/// Raises the descriptor limit, and lowers `max_connections` to the connections' share of it.
+/// Raises the descriptor limit, and divides the connections' share of it between `max_connections`
+/// and the reserve for clients that reconnect.
 void prepare_descriptors(TransportLimits& limits) {
   constexpr size_t kMaxPreallocatedCount = 1 << 17;
+  constexpr size_t kReserveDivisor = 20;
   const size_t descriptor_limit = raise_descriptor_limit();
   // Each growth of the descriptor table stalls every thread for an RCU grace period.
   const UniqueFd highest_descriptor(
       fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(descriptor_limit, kMaxPreallocatedCount) - 1));
   // The store's cache takes up to two fifths.
   const size_t available_count = descriptor_limit * 11 / 20;
-  if (limits.max_connections > available_count) {
-    limits.max_connections = available_count;
-    spdlog::info("the descriptor limit {} allows {} connections", descriptor_limit,
-                 available_count);
+  if (const size_t max_count = available_count - available_count / kReserveDivisor;
+      limits.max_connections > max_count) {
+    limits.max_connections = max_count;
+    spdlog::info("the descriptor limit {} allows {} connections", descriptor_limit, max_count);
   }
+  limits.reserved_connection_count =
+      std::min(available_count - limits.max_connections, limits.max_connections);
 }
 
 /// Implements the readiness protocol of sd_notify(3).

@@ -1,5 +1,6 @@
 #include "server/socket_connection.h"
 
+#include <linux/sockios.h>
 #include <sys/ioctl.h>
 
 namespace rangefs {
@@ -15,6 +16,10 @@ void free_buffer(std::string& buffer) { std::string{}.swap(buffer); }
 void clear_buffer(std::string& buffer) {
   if (buffer.capacity() > kRetainedCapacity) free_buffer(buffer);
   buffer.clear();
+}
+
+int64_t get_charge(size_t buffer_size) {
+  return buffer_size > SocketConnection::kUnchargedSize ? static_cast<int64_t>(buffer_size) : 0;
 }
 
 uint32_t get_peer_process_id(int unix_socket) {
@@ -38,7 +43,8 @@ SocketConnection::SocketConnection(AcceptedSocket accepted, TransportContext& co
     : context_(context),
       scheduler_(scheduler),
       id_(id),
-      progress_time_(BootClock::now()),
+      accept_time_(BootClock::now()),
+      progress_time_(accept_time_),
       peer_(accepted.peer_address) {
   if (accepted.peer_address.storage.ss_family == AF_UNIX) {
     peer_process_id = get_peer_process_id(accepted.socket.get());
@@ -47,6 +53,7 @@ SocketConnection::SocketConnection(AcceptedSocket accepted, TransportContext& co
     peer_address = format_endpoint(convert_to_endpoint(accepted.peer_address));
   }
   socket_ = std::move(accepted.socket);
+  is_over_limit = context.is_over_connection_limit(peer_);
 }
 
 void SocketConnection::send_record(std::string_view record) {
@@ -62,8 +69,32 @@ void SocketConnection::send_record(std::string_view record) {
   schedule_write(lock);
 }
 
+void SocketConnection::update_output_size_locked() {
+  const size_t size = is_closing_ ? 0 : get_output_size_locked();
+  const int64_t growth =
+      get_charge(size) - get_charge(output_size_.load(std::memory_order_relaxed));
+  output_size_.store(size, std::memory_order_relaxed);
+  if (growth != 0) context_.statistics.buffered_bytes += growth;
+}
+
+bool SocketConnection::may_queue_large_reply() const {
+  const auto total_size = static_cast<size_t>(context_.statistics.buffered_bytes);
+  // The last quarter is for the requests that `input_admission` admits.
+  return total_size <= context_.options.limits.max_buffered_bytes / 4 * 3 &&
+         (output_size_ <= kPauseOutputSize || !context_.is_buffer_memory_short());
+}
+
+bool SocketConnection::admit_new_client(size_t absent_count) {
+  if (context_.admit_new_client(peer_, is_over_limit, absent_count)) {
+    is_over_limit = false;
+    return true;
+  }
+  close_connection();
+  return false;
+}
+
 void SocketConnection::schedule_write(std::unique_lock<std::mutex>& lock) {
-  output_size_.store(get_output_size_locked(), std::memory_order_relaxed);
+  update_output_size_locked();
   if (write_state_ != WriteState::kIdle) return;
   write_state_ = WriteState::kQueued;
   lock.unlock();
@@ -148,7 +179,7 @@ std::string_view SocketConnection::take_output_locked() {
     }
     if (!output_.empty()) sending_.swap(output_);
   }
-  output_size_.store(is_closing_ ? 0 : get_output_size_locked(), std::memory_order_relaxed);
+  update_output_size_locked();
   return sending_;
 }
 
@@ -372,17 +403,33 @@ bool SocketConnection::answer_before_admission(std::string_view record) {
 }
 
 bool SocketConnection::charge_buffers() {
-  size_t size = assembler_.get_buffered_size() + paused_input_.size() +
-                (unadmitted_record_ ? unadmitted_record_->size() : 0) +
-                output_size_.load(std::memory_order_relaxed);
-  if (size <= kUnchargedSize) size = 0;
-  if (size == charged_size_) return true;
-  const auto growth = static_cast<int64_t>(size - std::exchange(charged_size_, size));
-  const auto total_size = static_cast<size_t>(context_.statistics.buffered_bytes += growth);
+  const size_t input_size = get_charge(assembler_.get_buffered_size() + paused_input_.size() +
+                                       (unadmitted_record_ ? unadmitted_record_->size() : 0));
+  if (input_size != charged_input_size_) {
+    context_.statistics.buffered_bytes +=
+        static_cast<int64_t>(input_size - std::exchange(charged_input_size_, input_size));
+  }
+  const size_t size = input_size + get_charge(output_size_.load(std::memory_order_relaxed));
+  if (size <= std::exchange(charged_size_, size)) return true;
   const size_t limit = context_.options.limits.max_buffered_bytes;
-  if (growth < 0 || total_size <= limit) return true;
+  if (static_cast<size_t>(context_.statistics.buffered_bytes) <= limit) return true;
   if (is_admitted_) context_.get_handler().record_delayed_request(*this);
   return report_drop(fmt::format("max_buffered_mib={} is reached", limit >> 20));
+}
+
+bool SocketConnection::poll_output_progress() {
+  const size_t sent_byte_count = sent_byte_count_.load(std::memory_order_relaxed);
+  int queued_size = 0;
+  if (sent_byte_count < acknowledged_byte_count_ + kMinProgressSize ||
+      ioctl(socket_.get(), SIOCOUTQ, &queued_size) != 0) {
+    return false;
+  }
+  // For a Unix socket, `queued_size` includes the kernel's overhead.
+  const size_t byte_count = sent_byte_count - std::min<size_t>(queued_size, sent_byte_count);
+  if (byte_count < acknowledged_byte_count_ + kMinProgressSize) return false;
+  acknowledged_byte_count_ = byte_count;
+  // The kernel of a stopped client acknowledges callbacks too, but they leave no backlog.
+  return static_cast<size_t>(queued_size) >= kMinProgressSize;
 }
 
 void SocketConnection::check_progress(TimePoint now) {
@@ -393,11 +440,13 @@ void SocketConnection::check_progress(TimePoint now) {
     scheduler_.schedule_resume(*this);
   }
   if (!is_admitted_) return;
-  if (is_waiting || (has_received && assembler_.get_buffered_size() > 0)) {
+  // The client's renewal, or the reply to it, waits behind that output.
+  const bool is_draining = poll_output_progress();
+  if (is_waiting || is_draining || (has_received && assembler_.get_buffered_size() > 0)) {
     context_.get_handler().record_delayed_request(*this);
   }
   const size_t sent_byte_count = sent_byte_count_.load(std::memory_order_relaxed);
-  if (is_waiting || has_received ||
+  if (is_waiting || is_draining || has_received ||
       sent_byte_count - progress_sent_byte_count_ >= kMinProgressSize) {
     progress_time_ = now;
     received_byte_count_ = 0;
@@ -416,6 +465,10 @@ bool SocketConnection::check_timeouts(TimePoint now) {
   if (!is_admitted_ && idle_time > limits.first_request_timeout) {
     return report_drop("no request was admitted in time");
   }
+  if (is_over_limit && now - accept_time_ > limits.first_request_timeout &&
+      !admit_new_client(/*absent_count=*/0)) {
+    return false;
+  }
   if (!charge_buffers()) return false;
   if (charged_size_ == 0) {
     // A stall starts when the buffers fill, however long the connection was idle before.
@@ -427,7 +480,7 @@ bool SocketConnection::check_timeouts(TimePoint now) {
 }
 
 void SocketConnection::disconnect() {
-  context_.statistics.buffered_bytes -= static_cast<int64_t>(std::exchange(charged_size_, 0));
+  context_.statistics.buffered_bytes -= static_cast<int64_t>(std::exchange(charged_input_size_, 0));
   release_input_ticket();
   context_.release_peer(peer_);
   context_.options.access->release_connection(*this);
@@ -439,6 +492,7 @@ void SocketConnection::disconnect() {
   const std::lock_guard lock(mutex_);
   is_disconnected_ = true;
   free_buffer(output_);
+  update_output_size_locked();
   tls_.reset();
   if (write_state_ != WriteState::kWriting) socket_.reset();
 }

@@ -55,6 +55,8 @@ class SocketConnection : public Connection, public std::enable_shared_from_this<
   void send_record(std::string_view record) override;
   void prefetch_output() const override { prefetch_object(*this); }
   bool has_unread_input() override;
+  [[nodiscard]] bool may_queue_large_reply() const override;
+  bool admit_new_client(size_t absent_count) override;
   void close_connection() override;
   void hold_record(std::string_view record) override;
   void run_task(std::function<void()>&& task) override {
@@ -114,6 +116,10 @@ class SocketConnection : public Connection, public std::enable_shared_from_this<
   void release_input_ticket();
   /// Reports a request that has not arrived only because of the server or the network.
   void check_progress(TimePoint now);
+  /// Whether the peer has acknowledged a part of a backlog of output since it last returned true.
+  bool poll_output_progress();
+  /// Updates `output_size_`, and its share of `max_buffered_bytes`.
+  void update_output_size_locked();
   void schedule_write(std::unique_lock<std::mutex>& lock);
   void write_output(std::unique_lock<std::mutex>& lock);
   std::string_view take_output_locked();
@@ -150,13 +156,16 @@ class SocketConnection : public Connection, public std::enable_shared_from_this<
   RecordAssembler assembler_;
   std::string paused_input_;
   std::unique_ptr<std::string> unadmitted_record_;  ///< Precedes `paused_input_`.
-  size_t charged_size_ = 0;
+  size_t charged_input_size_ = 0;
+  size_t charged_size_ = 0;  ///< With the output, at the latest `charge_buffers`.
   InputAdmission::Ticket input_ticket_;
   enum class TicketState : uint8_t { kUnused, kWaiting, kRequested } ticket_state_{};
+  TimePoint accept_time_;
   /// Of the accept, then of the latest record, resumption or transfer.
   TimePoint progress_time_;
   size_t received_byte_count_ = 0;       ///< Since the latest transfer that counted as progress.
   size_t progress_sent_byte_count_ = 0;  ///< `sent_byte_count_` at that time.
+  size_t acknowledged_byte_count_ = 0;   ///< For `poll_output_progress`.
   SocketAddress peer_;
 };
 

@@ -134,7 +134,10 @@ void Transport::run_acceptor(const std::stop_token& stop_token) {
       // Any shared loop reads for all others. Without one, no client can connect or renew.
       if (!std::all_of(loops_.begin(), loops_.end() - 1,
                        [&](const auto& loop) { return loop->is_blocked(now); })) {
-        if (has_handshake_backlog()) handler.record_handshake_backlog();
+        // In both cases, a client that has no connection may be waiting for the server.
+        if (has_handshake_backlog() || context_.is_reserve_exhausted()) {
+          handler.record_handshake_backlog();
+        }
         handler.advance_time(now);
       }
       next_tick_time = now + kTickInterval;

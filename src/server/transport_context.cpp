@@ -29,19 +29,48 @@ bool TransportContext::admit_peer(const SocketAddress& peer) {
     return refuse_peer(peer, reason);
   }
   const std::lock_guard lock(mutex_);
-  if (static_cast<size_t>(statistics.connections) >= limits.max_connections) {
+  if (is_reserve_exhausted()) {
     return refuse_peer(peer, fmt::format("max_connections={} is reached", limits.max_connections));
   }
   if (!is_local) {
     size_t& host_count = connection_counts_by_host_[convert_to_endpoint(peer).host];
-    if (host_count >= limits.max_connections_per_host) {
-      return refuse_peer(peer, fmt::format("max_connections_per_host={} is reached", host_count));
+    if (host_count >= limits.max_connections_per_host + limits.reserved_connection_count) {
+      return refuse_peer(peer, fmt::format("max_connections_per_host={} is reached",
+                                           limits.max_connections_per_host));
     }
     ++host_count;
   }
   ++statistics.connections;
   ++statistics.accepted_connections;
   return true;
+}
+
+bool TransportContext::is_over_connection_limit(const SocketAddress& peer) {
+  if (static_cast<size_t>(statistics.connections) > options.limits.max_connections) return true;
+  if (is_local_address(peer)) return false;
+  const std::lock_guard lock(mutex_);
+  const auto entry = connection_counts_by_host_.find(convert_to_endpoint(peer).host);
+  return entry != connection_counts_by_host_.end() &&
+         entry->second > options.limits.max_connections_per_host;
+}
+
+bool TransportContext::admit_new_client(const SocketAddress& peer, bool was_over_limit,
+                                        size_t absent_count) {
+  const TransportLimits& limits = options.limits;
+  const auto connection_count = static_cast<size_t>(statistics.connections);
+  if (was_over_limit && is_over_connection_limit(peer)) {
+    return refuse_peer(peer,
+                       connection_count > limits.max_connections
+                           ? fmt::format("max_connections={} is reached", limits.max_connections)
+                           : fmt::format("max_connections_per_host={} is reached",
+                                         limits.max_connections_per_host));
+  }
+  return connection_count + absent_count <=
+             limits.max_connections + limits.reserved_connection_count ||
+         refuse_peer(
+             peer, fmt::format(
+                       "max_connections={} is reached with the {} clients that have yet to reclaim",
+                       limits.max_connections, absent_count));
 }
 
 void TransportContext::release_peer(const SocketAddress& peer) {

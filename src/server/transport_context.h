@@ -30,6 +30,15 @@ class TransportContext {
 
   /// Counts a connection from `peer`. Returns false, and logs why, if it must be refused.
   bool admit_peer(const SocketAddress& peer);
+  /// Whether the admitted connections use the reserve of the server, or that of the host of `peer`.
+  [[nodiscard]] bool is_over_connection_limit(const SocketAddress& peer);
+  /// See `Connection::admit_new_client`. Logs the reason for a refusal.
+  bool admit_new_client(const SocketAddress& peer, bool was_over_limit, size_t absent_count);
+  /// Whether `admit_peer` refuses even the clients that have state.
+  [[nodiscard]] bool is_reserve_exhausted() const {
+    return static_cast<size_t>(statistics.connections) >=
+           options.limits.max_connections + options.limits.reserved_connection_count;
+  }
   /// Undoes a successful `admit_peer`.
   void release_peer(const SocketAddress& peer);
 

@@ -40,6 +40,8 @@ struct TransportLimits {
   size_t max_connections = 65'536;
   /// Does not apply to loopback and Unix socket peers.
   size_t max_connections_per_host = 8'192;
+  /// Accepted beyond each of those two limits, and kept if the server knows their clients.
+  size_t reserved_connection_count = 0;
   /// Bounds the sum of incomplete requests and unsent replies over all connections that hold more
   /// than SocketConnection::kUnchargedSize. Above half of it, stalled connections are closed, and
   /// the large requests that fit a quarter of it are read while the others wait.

@@ -198,6 +198,36 @@ TEST_F(TransportTest, RefusesConnectionsPastTheLimitUntilOneCloses) {
   EXPECT_EQ(exchange_record(third, "third"), "third");
 }
 
+TEST_F(TransportTest, TheReserveIsOnlyForClientsThatTheServerKnows) {
+  options_.limits.max_connections = 1;
+  options_.limits.reserved_connection_count = 2;
+  start_transport();
+  Stream first = connect_client();
+  ASSERT_EQ(exchange_record(first, "subscribe"), "subscribe");
+  const auto first_connection = get_subscriber();
+  Stream second = connect_client();
+  ASSERT_EQ(exchange_record(second, "subscribe"), "subscribe");
+  EXPECT_FALSE(get_subscriber()->admit_new_client(/*absent_count=*/0));
+  EXPECT_TRUE(wait_for_close(second));
+  ASSERT_TRUE(wait_until([&] { return get_statistics().connections == 1; }));
+  EXPECT_TRUE(first_connection->admit_new_client(/*absent_count=*/2));
+  EXPECT_FALSE(first_connection->admit_new_client(/*absent_count=*/3));
+}
+
+TEST_F(TransportTest, ChargesAReplyAtOnce) {
+  options_.limits.max_buffered_bytes = 32 << 20;
+  options_.limits.stall_timeout = std::chrono::hours{1};
+  start_transport();
+  Stream non_reader = connect_client(1);
+  ASSERT_EQ(exchange_record(non_reader, "subscribe"), "subscribe");
+  const std::string reply = make_record(std::string(kLargeReplySize, 'x'));
+  size_t reply_count = 0;
+  for (; reply_count < 30 && get_subscriber()->may_queue_large_reply(); ++reply_count) {
+    get_subscriber()->send_record(reply);
+  }
+  EXPECT_LT(reply_count, 20);
+}
+
 TEST_F(TransportTest, ClosesAConnectionThatNeverSendsARequest) {
   options_.limits.first_request_timeout = std::chrono::milliseconds{50};
   start_transport();

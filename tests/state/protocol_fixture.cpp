@@ -66,6 +66,7 @@ struct TestClient::RecordingConnection : Connection {
     if (!reader.get_remaining().empty()) callback.op = reader.read_value<CallbackOp>();
   }
   void close_connection() override {}
+  [[nodiscard]] bool may_queue_large_reply() const override { return !is_reply_buffer_full; }
 
   bool wait_for_reply(uint32_t xid, Duration timeout = {}) {
     std::unique_lock lock{mutex};
@@ -77,6 +78,7 @@ struct TestClient::RecordingConnection : Connection {
   std::condition_variable reply_added;
   std::map<uint32_t, std::string> replies;
   std::vector<ReceivedCallback> callbacks;
+  bool is_reply_buffer_full = false;
 };
 
 TestClient::TestClient(ProtocolTest& test, std::string owner, uint32_t uid)
@@ -86,6 +88,8 @@ TestClient::TestClient(ProtocolTest& test, std::string owner, uint32_t uid)
       owner_(std::move(owner)) {
   replace_connection();
 }
+
+void TestClient::fill_reply_buffer() { connection_->is_reply_buffer_full = true; }
 
 void TestClient::replace_connection() {
   if (connection_) test_.server->handle_disconnect(connection_);

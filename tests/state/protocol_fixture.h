@@ -58,6 +58,8 @@ class TestClient {
   void replace_connection();
   [[nodiscard]] std::shared_ptr<Connection> get_connection() const;
   void complete_reclaims();
+  /// Its connection then has no room for a large reply.
+  void fill_reply_buffer();
   void set_next_xid(uint32_t xid) { last_xid_ = xid - 1; }
 
   template <typename... Args>

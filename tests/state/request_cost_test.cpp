@@ -3,6 +3,7 @@
 #include <ctime>
 
 #include "state/protocol_fixture.h"
+#include "wire/extensions.h"
 #include "wire/range_types.h"
 
 namespace rangefs::nfs {
@@ -133,6 +134,38 @@ TEST_F(MixedWaiterCostTest, TenTimesTheWaitersCostFarLessThanTheCube) {
   RecordProperty("microseconds",
                  std::to_string(small_duration) + " " + std::to_string(large_duration));
   EXPECT_LT(large_duration, 250 * small_duration);
+}
+
+class FragmentedRangeCostTest : public ProtocolTest {
+ protected:
+  /// The CPU time of the shared ranges of `reader_count` readers, between 120 record locks.
+  std::clock_t measure_grants(int reader_count) {
+    constexpr size_t kLockCount = 120;
+    const std::string name = std::to_string(reader_count);
+    TestClient& clerk = add_client(name);
+    const OpenFile held = clerk.open_file(name, kShareBoth | kWantNoDelegation);
+    for (uint64_t index = 1; index <= kLockCount; ++index) clerk.lock_record(held, 10 * index);
+    const std::clock_t start_time = std::clock();
+    for (int index = 0; index < reader_count; ++index) {
+      TestClient& reader = add_client(name + "." + std::to_string(index));
+      reader.call_server(ExtensionsArgs{kExtensionsVersion1});
+      const OpenFile file = reader.open_file(name, kShareRead | kWantNoDelegation);
+      const Reply reply = reader.call_server(
+          PutFhArgs{file.filehandle},
+          RangeGetArgs{file.stateid, 1, /*is_exclusive=*/false, false, UINT32_MAX});
+      EXPECT_EQ(reply.get_result<RangeGetResult>(Op::kRangeGet).extents.size(), kLockCount + 1);
+    }
+    return std::clock() - start_time;
+  }
+};
+
+// A quadratic cost would give a factor of 900, and a noisy host must not fail the test.
+TEST_F(FragmentedRangeCostTest, ThirtyTimesTheReadersCostFarLessThanTheSquare) {
+  const std::clock_t small_duration = measure_grants(100);
+  const std::clock_t large_duration = measure_grants(3000);
+  RecordProperty("microseconds",
+                 std::to_string(small_duration) + " " + std::to_string(large_duration));
+  EXPECT_LT(large_duration, 300 * small_duration);
 }
 
 }  // namespace

@@ -118,6 +118,58 @@ TEST_F(SessionTest, ParkedWritesLeaveMemoryForReadsOfOtherFiles) {
       Status::kOk);
 }
 
+TEST_F(SessionTest, ParkedWritesLeaveMemoryForTheSameClientsReads) {
+  options.limits.max_waiting_bytes_per_client = 200'000;
+  restart_server();
+  const OpenFile delegated = add_client("holder").open_file("ledger");
+  TestClient& client = add_client("client");
+  const OpenFile report = client.open_file("report");
+  const PutFhArgs put_report{report.filehandle};
+  const std::string data(30'000, 'x');
+  client.call_server(put_report, WriteArgs{.data = data});
+  for (int count = 0; count < 8; ++count) {
+    client.send_request(PutFhArgs{delegated.filehandle}, WriteArgs{.data = data});
+  }
+  EXPECT_EQ(client.call_server(put_report, ReadArgs{.count = 30'000}).status, Status::kOk);
+}
+
+TEST_F(SessionTest, QueuedWritesLeaveMemoryForReads) {
+  options.limits.max_waiting_bytes = 600'000;
+  restart_server();
+  TestClient& reader = add_client("reader");
+  const OpenFile report = reader.open_file("report");
+  const PutFhArgs put_report{report.filehandle};
+  const std::string data(30'000, 'x');
+  reader.call_server(put_report, WriteArgs{.data = data});
+  TestClient& writer = add_client("writer");
+  writer.establish_session(128);
+  const OpenFile copy = writer.open_file("copy");
+  const PutFhArgs put_copy{copy.filehandle};
+  is_disk_stalled = true;
+  uint32_t last_xid = 0;
+  for (int count = 0; count < 120; ++count) {
+    last_xid = writer.send_request(put_copy, WriteArgs{.data = data});
+  }
+  ASSERT_EQ(writer.get_reply(last_xid).status, Status::kDelay);
+  EXPECT_EQ(reader.call_server(put_report, ReadArgs{.count = 30'000}).status, Status::kOk);
+}
+
+TEST_F(SessionTest, AWokenReadNeedsRoomForItsReply) {
+  TestClient& holder = add_client("holder");
+  const OpenFile file = holder.open_file("ledger");
+  const PutFhArgs put_file{file.filehandle};
+  ASSERT_EQ(holder.call_server(put_file, WriteArgs{.data = std::string(30'000, 'x')}).status,
+            Status::kOk);
+  TestClient& reader = add_client("reader");
+  const uint32_t large_xid = reader.send_request(put_file, ReadArgs{.count = 30'000});
+  const uint32_t small_xid = reader.send_request(put_file, ReadArgs{.count = kRecordSize});
+  ASSERT_FALSE(reader.has_reply(large_xid));
+  reader.fill_reply_buffer();
+  ASSERT_EQ(holder.return_delegation(file), Status::kOk);
+  EXPECT_EQ(reader.get_reply(large_xid).status, Status::kDelay);
+  EXPECT_EQ(reader.get_reply(small_xid).status, Status::kOk);
+}
+
 TEST_F(SessionTest, BoundsTheRequestsThatAreParkedOnOneFile) {
   const OpenFile file = add_client("holder").open_file("ledger");
   for (int index = 0; index < 300; ++index) {

@@ -17,13 +17,13 @@ using namespace std::chrono_literals;
 /// When to ask again after a refusal whose cause ends within a round trip, and after any other.
 constexpr Duration kShortRetryTime = 1ms;
 constexpr Duration kLongRetryTime = 500ms;
-/// A grant visits every lock of the file while it holds the file's mutex.
+/// A grant visits every lock of the file while it holds the file's mutex, and an exclusive one also
+/// every extent.
 constexpr size_t kMaxExaminedLockCount = 16384;
 
 bool has_other_exclusive_holder(const FileState& file, const Client& client) {
-  return std::ranges::any_of(file.delegations.list_delegations(), [&](const Delegation* other) {
-    return other->client != &client && other->extent_kind == LockKind::kExclusive;
-  });
+  return std::ranges::any_of(file.delegations.get_exclusive_delegations(),
+                             [&](const Delegation* other) { return other->client != &client; });
 }
 
 /// How long the client should wait before it asks again, or nothing if it may have ranges now.
@@ -61,10 +61,16 @@ LockTable find_free_bytes(const FileState& file, const Holder& holder, const Ope
   for (const ReclaimBounds& bounds : file.grace_bounds) {
     for (const LockRange extent : bounds.extents) free_bytes.release_lock(kOwner, extent);
   }
-  for (const Delegation* other : file.delegations.list_delegations()) {
-    for (const HeldLock& extent : file.delegations.list_extents(*other)) {
-      // A shared grant leaves the client's exclusive extents as they are.
-      if (other->holder != &holder || kind == LockKind::kShared) exclude_conflict(extent);
+  const auto exclude_extents = [&](const Delegation* other) {
+    for (const HeldLock& extent : file.delegations.list_extents(*other)) exclude_conflict(extent);
+  };
+  if (kind == LockKind::kShared) {
+    // A shared grant leaves the client's exclusive extents as they are.
+    std::ranges::for_each(file.delegations.get_exclusive_delegations(), exclude_extents);
+    if (const Delegation* writer = file.delegations.get_writer()) exclude_extents(writer);
+  } else {
+    for (const Delegation* other : file.delegations.list_delegations()) {
+      if (other->holder != &holder) exclude_extents(other);
     }
   }
   std::vector<HeldLock> own_locks;
@@ -114,6 +120,9 @@ std::optional<Duration> delegate_free_bytes(Compound& compound, FileState& file,
                                             const OpenState& open, LockKind kind, LockRange range) {
   ServerState& server = compound.get_server();
   Client& client = compound.get_client();
+  if (kind == LockKind::kExclusive && file.delegations.get_extent_count() > kMaxExaminedLockCount) {
+    return kLongRetryTime;
+  }
   const std::vector<HeldLock> extents =
       find_free_bytes(file, holder, open, kind, range).list_locks();
   // Idle readers give up all their ranges after the first few recalls.

@@ -6,22 +6,30 @@ namespace {
 using RunState = Compound::RunState;
 
 constexpr size_t kUnreservedSize = 8192;
-/// Parked requests can wait for a lease, so they leave memory to those that wait only for the disk.
-constexpr size_t kParkedMemoryDivisor = 2;
 
-bool try_reserve_within(Compound& compound, size_t reply_growth, size_t max_server_bytes) {
+size_t get_share(size_t limit, MemoryUse use) {
+  return limit / static_cast<size_t>(MemoryUse::kRunning) * static_cast<size_t>(use);
+}
+
+/// A client's share can be exceeded by one request, so that its first one always fits.
+bool is_within_share(const Compound& compound, MemoryUse use, size_t size) {
+  const ServerState& server = compound.get_server();
+  const auto& limits = server.options.limits;
+  const size_t client_bytes = compound.get_client().reserved_bytes - compound.reserved_bytes;
+  const size_t server_bytes = server.reserved_bytes - compound.reserved_bytes;
+  return client_bytes < get_share(limits.max_waiting_bytes_per_client, use) &&
+         client_bytes + size <= limits.max_waiting_bytes_per_client &&
+         server_bytes + size <= get_share(limits.max_waiting_bytes, use);
+}
+
+bool try_reserve_within(Compound& compound, size_t reply_growth, MemoryUse use) {
   const size_t size =
       compound.remaining_operations.size() + compound.reply.get_size() + reply_growth;
   if (size <= std::max(kUnreservedSize, compound.reserved_bytes)) return true;
-  ServerState& server = compound.get_server();
-  Client& client = compound.get_client();
+  if (!is_within_share(compound, use, size)) return false;
   const size_t growth = size - compound.reserved_bytes;
-  if (client.reserved_bytes + growth > server.options.limits.max_waiting_bytes_per_client ||
-      server.reserved_bytes + growth > max_server_bytes) {
-    return false;
-  }
-  client.reserved_bytes += growth;
-  server.reserved_bytes += growth;
+  compound.get_client().reserved_bytes += growth;
+  compound.get_server().reserved_bytes += growth;
   compound.reserved_bytes = size;
   return true;
 }
@@ -46,8 +54,7 @@ bool try_park(Compound& compound) {
   if (compound.is_wait_cancelled) return false;
   if (compound.park_deadline != kNever) return now < compound.park_deadline;
   if (server.options.park_timeout <= Duration{} ||
-      !try_reserve_within(compound, 0,
-                          server.options.limits.max_waiting_bytes / kParkedMemoryDivisor)) {
+      !try_reserve_within(compound, 0, MemoryUse::kParked)) {
     return false;
   }
   {
@@ -68,8 +75,17 @@ bool try_park(Compound& compound) {
 }
 
 bool try_reserve_memory(Compound& compound, size_t reply_growth) {
-  return try_reserve_within(compound, reply_growth,
-                            compound.get_server().options.limits.max_waiting_bytes);
+  return (reply_growth <= kUnreservedSize || compound.connection->may_queue_large_reply()) &&
+         try_reserve_within(compound, reply_growth, MemoryUse::kRunning);
+}
+
+bool try_reserve_for_wait(Compound& compound, MemoryUse use) {
+  // A read has reserved its reply before it knew that it must wait.
+  if (use == MemoryUse::kLoad && compound.reserved_bytes > 0 &&
+      !is_within_share(compound, use, compound.reserved_bytes)) {
+    return false;
+  }
+  return try_reserve_within(compound, 0, use);
 }
 
 void continue_when_durable(Compound& compound, std::function<void()> callback) {

@@ -149,9 +149,16 @@ void wake_compound(EventContext& context, std::shared_ptr<Compound> compound);
 bool try_park(Compound& compound);
 
 /// Counts a large request and its reply, grown by `reply_growth`, against the limits on waiting
-/// bytes until the compound finishes. Returns false if it does not fit. Small ones are bounded by
-/// their slots, and always fit.
+/// bytes until the compound finishes. Returns false if it does not fit, or the transport has no
+/// room for the reply. Small ones are bounded by their slots, and always fit.
 bool try_reserve_memory(Compound& compound, size_t reply_growth = 0);
+
+/// How many eighths of the limits on waiting bytes may be in use. Each kind of wait leaves memory
+/// to the shorter ones.
+enum class MemoryUse : uint8_t { kParked = 4, kQueuedWrite = 6, kLoad = 7, kRunning = 8 };
+
+/// As `try_reserve_memory`, for an operation that is about to wait for the store.
+bool try_reserve_for_wait(Compound& compound, MemoryUse use);
 
 /// A store callback that wakes `compound`.
 std::function<void()> make_wake_callback(Compound& compound);

@@ -35,6 +35,13 @@ class Connection {
   /// Whether input has arrived that waits only for the server. Has the same restrictions as
   /// `send_record`.
   virtual bool has_unread_input() { return false; }
+  /// Whether the limits on unsent replies leave room for a large one. Has the same restrictions as
+  /// `send_record`.
+  [[nodiscard]] virtual bool may_queue_large_reply() const { return true; }
+  /// Whether a client that the server does not know may stay, given that `absent_count` clients
+  /// have yet to return after a restart. Otherwise starts closing the connection. Has the same
+  /// restrictions as `send_record`.
+  virtual bool admit_new_client(size_t /*absent_count*/) { return true; }
 
   /// Starts closing the connection. Has the same restrictions as `send_record`.
   virtual void close_connection() = 0;
@@ -56,6 +63,8 @@ class Connection {
   ClientAccess access;
   /// Set before the connection is closed because `access` no longer applies.
   std::atomic<bool> is_access_outdated = false;
+  /// It was accepted beyond a limit on connections. The core clears this if it knows the client.
+  std::atomic<bool> is_over_limit = false;
   /// The state that the next record probably needs, for the transport to prefetch. Set while a
   /// record is delivered.
   std::array<MemoryRegion, 5> session_regions;

@@ -108,6 +108,8 @@ Delegation& DelegationTable::add_delegation(const EditKey& /*key*/, Delegation d
 
 void DelegationTable::remove_delegation(const EditKey& /*key*/, const Client& client) {
   if (writer_ != nullptr && writer_->client == &client) writer_ = nullptr;
+  const auto exclusive = std::ranges::find(exclusive_delegations_, &client, &Delegation::client);
+  if (exclusive != exclusive_delegations_.end()) exclusive_delegations_.erase(exclusive);
   delegations_.erase(client.serial);
   change_extents(extents_, client, [&] { extents_.release_owner(get_extent_owner(client)); });
 }
@@ -118,7 +120,9 @@ void DelegationTable::add_extent(const EditKey& /*key*/, Delegation& delegation,
     RANGEFS_CHECK(
         extents_.acquire_lock({get_extent_owner(*delegation.client), range, kind}).has_value());
   });
-  if (kind == LockKind::kExclusive) delegation.extent_kind = kind;
+  if (kind == LockKind::kExclusive && std::exchange(delegation.extent_kind, kind) != kind) {
+    exclusive_delegations_.push_back(&delegation);
+  }
 }
 
 void DelegationTable::remove_extents(const EditKey& /*key*/, const Delegation& delegation,

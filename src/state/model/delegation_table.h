@@ -86,6 +86,10 @@ class DelegationTable {
   [[nodiscard]] bool is_empty() const { return delegations_.empty(); }
   [[nodiscard]] size_t get_count() const { return delegations_.size(); }
   [[nodiscard]] List list_delegations() const;
+  /// The range delegations whose `extent_kind` is exclusive.
+  [[nodiscard]] const List& get_exclusive_delegations() const { return exclusive_delegations_; }
+  /// Of all range delegations.
+  [[nodiscard]] size_t get_extent_count() const { return extents_.get_lock_count(); }
   [[nodiscard]] const Delegation* find_delegation(const Client& client) const;
   [[nodiscard]] bool has_delegation(const Client& client) const {
     return delegations_.contains(client.serial);
@@ -124,6 +128,7 @@ class DelegationTable {
 
   boost::container::small_flat_map<uint64_t, std::unique_ptr<Delegation>, 1> delegations_;
   Delegation* writer_ = nullptr;
+  List exclusive_delegations_;
   LockTable extents_;  // Of the range delegations. The owner is the client's serial.
 };
 

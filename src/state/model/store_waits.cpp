@@ -5,7 +5,7 @@ namespace rangefs {
 Status wait_for_data(Compound& compound, FileId file_id, DataExtent range) {
   auto& has_load_failed = compound.progress.has_load_failed;
   if (has_load_failed && *has_load_failed) return Status::kIo;
-  if (!try_reserve_memory(compound)) return Status::kDelay;
+  if (!try_reserve_for_wait(compound, MemoryUse::kLoad)) return Status::kDelay;
   has_load_failed = std::make_shared<std::atomic<bool>>(false);
   compound.get_store().prefetch_range(
       file_id, range.offset, range.length,
@@ -20,7 +20,9 @@ NfsResult<LogPosition> queue_if_blocked(Compound& compound, Store& store,
                                         const StoreResult<LogPosition>& result,
                                         uint64_t byte_count) {
   if (result || result.error() != StoreError::kWouldBlock) return convert_result(result);
-  if (!try_reserve_memory(compound)) return Failure{Status::kDelay};
+  const MemoryUse use =
+      compound.get_client().is_resending_writes() ? MemoryUse::kRunning : MemoryUse::kQueuedWrite;
+  if (!try_reserve_for_wait(compound, use)) return Failure{Status::kDelay};
   store.queue_write(compound.progress.write_ticket, byte_count, make_wake_callback(compound));
   return Failure{kSuspended};
 }

@@ -210,6 +210,8 @@ void complete_compound(EventContext& context, Compound& compound) {
   }
   end_recall_wait(compound);
   send_reply(context.server, compound);
+  // A batch of woken compounds keeps each alive until its end. Assignment would keep the capacity.
+  static_cast<void>(std::exchange(compound.reply, {}));
 }
 
 void finish_compound(EventContext& context, const std::shared_ptr<Compound>& compound) {

@@ -130,6 +130,20 @@ Status check_owner_reservation(const ServerState& server, std::string_view owner
   return status;
 }
 
+/// A limit on connections refuses only the clients that the server does not know.
+bool admit_owner(Compound& compound, const std::string& owner) {
+  const ServerState& server = compound.get_server();
+  const Principal principal = compound.get_principal();
+  const auto record = server.owners.find(owner);
+  if (!server.absent_clients.contains({owner, principal}) &&
+      (record == server.owners.end() || !record->second.confirmed ||
+       record->second.confirmed->principal != principal)) {
+    return compound.connection->admit_new_client(server.absent_clients.size());
+  }
+  compound.connection->is_over_limit = false;
+  return true;
+}
+
 /// The cases of RFC 8881 section 18.35.4. Registers `new_client` if the call needs one.
 NfsResult<std::shared_ptr<Client>> select_client(Compound& compound,
                                                  const nfs::ExchangeIdArgs& args,
@@ -224,6 +238,7 @@ Status execute_operation(Compound& compound, const nfs::ExchangeIdArgs& args) {
   const std::shared_ptr<Client> new_client = make_client(compound, args);
   const std::string host_key = make_host_key(*compound.connection);
   const std::scoped_lock lock{server.registry_mutex};
+  if (!admit_owner(compound, new_client->name.owner)) return Status::kDelay;
   RANGEFS_ASSIGN_OR_RETURN(client, select_client(compound, args, new_client, host_key));
   compound.reply(nfs::ExchangeIdResult{
       .client_id = client->name.client_id,

@@ -6,13 +6,15 @@
 namespace rangefs {
 
 std::shared_ptr<Session> find_session(ServerState& server, const nfs::SessionId& id,
-                                      const Connection& connection) {
+                                      Connection& connection) {
   const std::scoped_lock lock{server.registry_mutex};
   const auto iterator = server.sessions.find(id);
   if (iterator == server.sessions.end()) return nullptr;
   const bool is_same_peer =
       iterator->second->client->principal.peer_identity == connection.peer_identity;
-  return is_same_peer ? iterator->second : nullptr;
+  if (!is_same_peer) return nullptr;
+  connection.is_over_limit = false;
+  return iterator->second;
 }
 
 void revoke_predecessor(EventContext& context, const Client& client) {

@@ -14,7 +14,7 @@ inline constexpr uint32_t kMaxCachedResponseSize = 64 << 10;
 
 /// Returns null if the session is unknown or belongs to another TLS identity. Locks the registry.
 std::shared_ptr<Session> find_session(ServerState& server, const nfs::SessionId& id,
-                                      const Connection& connection);
+                                      Connection& connection);
 
 /// Revokes the fenced client ID that `client` succeeds, if there is one. Locks the registry.
 void revoke_predecessor(EventContext& context, const Client& client);

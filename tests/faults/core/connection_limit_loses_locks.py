@@ -56,10 +56,12 @@ def check_retention(environment, is_control):
     status, message = newcomers.try_source("acquire_lock()")
     if status not in ("ok", "WaitTimeoutError"):
         raise harness.HarnessError(f"the second lock failed: {status}: {message}")
+    duration = time.monotonic() - start_time
+    error = holder.try_command("lock.write_and_release(b'p' * 4096)", 30)["error"]
     return (
-        status != "ok",
-        "the running holder keeps its lock, so another client's request times out",
-        f"that request gave {status} after {time.monotonic() - start_time:.1f} s",
+        status != "ok" and not error,
+        "another client's request times out, and the running holder then writes under its lock",
+        f"that request gave {status} after {duration:.1f} s, and the write {error or 'success'}",
     )
 
 
