@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "storage/store_fixture.h"
 
 namespace rangefs {
@@ -251,6 +253,40 @@ TEST_F(FaultTest, GrowthOnAFullDiskWaitsForTheBlocksOfATruncatedFile) {
   run_all_tasks();
   EXPECT_EQ(write_until_refused('b', run_all_tasks), StoreError::kNoSpace);
   EXPECT_GT(store_->get_metadata(file_id_)->size, full_size / 2);
+}
+
+TEST_F(FaultTest, GrowthThatWaitsForErasuresDoesNotBlockOverwrites) {
+  const FileId other_id = create_file(*store_, "other");
+  const std::string data(8192, 'o');
+  store_->write_file(other_id, 0, data).value();
+  disk_->set_capacity(12 << 20);
+  ASSERT_EQ(write_until_refused('a', [&] { store_->run_pending_tasks(); }), StoreError::kNoSpace);
+  store_->update_metadata(file_id_, {.size = 0}).value();
+  commit_log();
+  store_->run_task(StoreTask::kApply);
+  ASSERT_EQ(write_until_refused('b', [] {}), StoreError::kWouldBlock);
+
+  // The last writer overwrites, and the others extend the truncated file.
+  constexpr size_t kWriterCount = 1000;
+  std::vector<WriteTicket> tickets(kWriterCount);
+  std::vector<size_t> ready_indexes(kWriterCount);
+  std::iota(ready_indexes.begin(), ready_indexes.end(), 0);
+  bool is_overwritten = false;
+  for (size_t round = 0; round < kWriterCount && !is_overwritten; ++round) {
+    for (const size_t index : std::exchange(ready_indexes, {})) {
+      const bool is_overwrite = index == kWriterCount - 1;
+      if (store_->write_file(is_overwrite ? other_id : file_id_, is_overwrite ? 0 : 1 << 30, data,
+                             nullptr, nullptr, tickets[index])) {
+        is_overwritten = is_overwrite;
+      } else {
+        store_->queue_write(tickets[index], data.size(),
+                            [&, index] { ready_indexes.push_back(index); });
+      }
+    }
+    commit_log();
+    store_->run_task(StoreTask::kCallbacks);
+  }
+  EXPECT_TRUE(is_overwritten);
 }
 
 TEST_F(FaultTest, AJobThatFillsTheDiskLeavesSpaceForOverwrites) {

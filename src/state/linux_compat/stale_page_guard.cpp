@@ -79,6 +79,16 @@ bool has_unflushed_lock(const FileState& file, ByteSpan page) {
   });
 }
 
+/// Whether the limit is reached, and an exclusive lock of the former holder covers all of `page`.
+/// Its owner's flush skips no extent there, and a large lock would otherwise have no bound.
+bool may_omit_extents(const ServerState& server, const FileState& file, ByteSpan page) {
+  return server.guarded_extent_count >= server.options.limits.max_guarded_extents &&
+         std::ranges::any_of(file.stale_pages->unflushed_owners, [&](OwnerId owner_id) {
+           return file.locks.find_covering_kind(owner_id, {page.offset, page.end - 1}) ==
+                  LockKind::kExclusive;
+         });
+}
+
 /// Past the limit, only pages with a lock of the former holder get more extents.
 bool may_add_extents(const ServerState& server, const FileState& file, ByteSpan page) {
   const size_t limit = server.options.limits.max_guarded_extents;
@@ -134,7 +144,10 @@ Status guard_partial_pages(Compound& compound, FileState& file, ByteSpan span) {
   for (const uint64_t offset : {span.offset, span.end - 1}) {
     const ByteSpan page = get_page(offset, kMaxPageSize);
     const ByteSpan part{std::max(span.offset, page.offset), std::min(span.end, page.end)};
-    if (part.end - part.offset == kMaxPageSize) continue;
+    if (part.end - part.offset == kMaxPageSize ||
+        may_omit_extents(compound.get_server(), file, page)) {
+      continue;
+    }
     if (may_add_extents(compound.get_server(), file, page)) {
       RANGEFS_RETURN_IF_ERROR(add_extents(compound, file, part));
     } else {

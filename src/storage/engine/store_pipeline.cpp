@@ -270,6 +270,10 @@ bool StorePipeline::admit_write(LogWriter::Lock& lock, WriteTicket ticket, uint6
 
 void StorePipeline::queue_write(WriteTicket& ticket, uint64_t byte_count,
                                 std::function<void()> callback) {
+  // Growth can wait long for erasures. At the head of the queue, it would block all overwrites.
+  if (space_.refuses_growth() && space_.awaits_erasures()) {
+    write_queue_.end_reservation(std::exchange(ticket, kNoWriteTicket));
+  }
   write_queue_.queue_write(ticket, byte_count, std::move(callback));
   admission_worker_.wake();
 }

@@ -1,0 +1,17 @@
+# A kernel client's large lock let a stale page guard grow without a bound (part of 9.11)
+
+**Found by.** A model's review of the limits, and then shown by a unit test.
+
+**Symptom.** With a limit of one extent, 99 writes of another client inside the former holder's lock added 99 stored extents.
+
+**Cause.** Past the limit, every page with a lock of the former holder still got extents, because refusing its flush would lose its write.
+
+**Fix.** Past the limit, a page that lies wholly inside an exclusive lock gets none. The owner's flush skips no extent there anyway.
+
+**What remains.** A large shared lock still has no bound, if others write there without locking: omitting those extents would let a stale
+page undo their writes, and refusing the flush would lose the holder's. The cost of a directory history with millions of names was not
+attempted, for lack of time.
+
+**Cost.** Past the limit, a flush without the lock's stateid can undo a write that ignored that exclusive lock.
+
+**Test.** `StalePageGuardTest.PagesInsideALargeLockGetNoExtentsPastTheLimit`.
