@@ -85,9 +85,10 @@ tl::expected<void, std::string> ServerDaemon::start_single_server() {
   host_witness_ = HostWitnessFile::open_file(
       config_.data_directory,
       std::ranges::any_of(config_.transport.listen_endpoints, &Endpoint::is_unix));
-  const auto started = start_admin().and_then([&] { return start_service(*store_, {}); });
-  if (!started) store_->record_failed_start();
-  RANGEFS_RETURN_IF_ERROR(started);
+  // In advance, because a service that fails to start stops the store.
+  store_->record_failed_start();
+  RANGEFS_RETURN_IF_ERROR(start_admin());
+  RANGEFS_RETURN_IF_ERROR(start_service(*store_, {}));
   return start_mount({format_endpoint(config_.get_mount_endpoint())});
 }
 
@@ -283,6 +284,7 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
     if (volumes_) volumes_->detach_server();
     return tl::make_unexpected(started.error().message);
   }
+  store.record_epoch_id();
   admin_->attach_server(service->get_server(), store, std::move(may_reply));
   serving_slot_.attach_store(store, has_lease);
   announce_endpoints(service->get_transport(), *access_->get_control()->get_policy());

@@ -20,7 +20,10 @@ std::pair<EpochId, LogPosition> LogStoreImpl::record_epoch_id() {
   Lock lock{*log_};
   const uint64_t epoch = get_epoch(get_last_position());
   if (const auto entry = state_.epoch_ids.find(epoch); entry != state_.epoch_ids.end()) {
-    return {entry->second, state_.epoch_id_position};
+    if (!entry->second.is_of_failed_start()) return {entry->second, state_.epoch_id_position};
+    const EpochId id = generate_epoch_id(epoch, entry->second.previous_end, options_.random_seed);
+    operations_.put_value(make_epoch_key(epoch), id);
+    return {id, commit_operations(lock)};
   }
   std::optional<uint64_t> previous_epoch;
   size_t count = state_.epoch_ids.size();
