@@ -446,6 +446,12 @@ TEST_P(AbandonedHistoryTest, NeitherAnIncrementNorAReturningMemberMixesTwoHistor
   expect_success(group_.wait_for_primary(), {"backup", increment, "--base", base});
 
   fs::rename(directory_.get_path("abandoned"), group_.get_data_directory(2));
+  group_.start_member(2);
+  ASSERT_TRUE(wait_until([&] {
+    return group_.get_status(2).dump().find("continued from an earlier copy") != std::string::npos;
+  }));
+  expect_ledger(ledger_);
+  replace_disk(2);
   group_.start_all();
   make_primary(2);
   expect_ledger(ledger_);

@@ -73,6 +73,10 @@ TEST_P(MemberDiscoveryTest, LocksSurviveTheReplacementOfAMember) {
   for (const size_t index : {2, 0, 1}) restart_member(index, {0, 1, 2});
   group_.wait_until_in_sync();
   group_.kill_member(0);
+  // Restarted members would wait for a voter, whether or not it is configured.
+  ASSERT_TRUE(wait_until([&] {
+    return group_.get_status(group_.wait_for_primary())["members"][0]["voter"] == false;
+  }));
   for (const size_t index : {1, 2}) restart_member(index, {1, 2});
   group_.make_primary(2);
 

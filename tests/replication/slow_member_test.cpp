@@ -127,9 +127,11 @@ TEST_P(SlowMemberTest, AStandbyThatIsRepeatedlySlowChangesTheStateOnce) {
 }
 
 TEST(PausedMemberTest, RandomPausesOfAllMembersCauseNoRemovalAndNoHandover) {
-  for (uint64_t seed = 1; seed <= 6; ++seed) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
     SimulatedGroup group(seed, 3);
+    // Longer delays add up to the standby timeout, after which a removal is correct.
+    group.redelivery_milliseconds = 50;
     group.run_for(5s);
     for (int step = 0; step < 2000; ++step) {
       for (Node& node : group.nodes) {
