@@ -8,6 +8,6 @@
 
 **Limit:** A caller that the mount may not trace still gets the prediction.
 
-**Cost:** One read of `/proc/PID/syscall` for each predicted open. Its time was not measured.
+**Cost:** One read of `/proc/PID/syscall` for each predicted open. On three busy cores, the median open and close of 500 files took 203, 172 and 215 µs, against 166, 170 and 109 µs for 0.5.0 in alternate runs; that includes other changes.
 
 **Test:** `mount/stat-keeps-file-delegated`, `operator/closed_unnamed_file_keeps_quota`.
