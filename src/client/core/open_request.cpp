@@ -124,9 +124,10 @@ class OpenRequest final : public Request {
     }
 
     const std::string owner_name = format_open_owner(file_->serial);
+    requests_delegation = wants_delegation() && !core_.shared->is_suspended;
     nfs::OpenArgs args{
         .share_access = open_->share_access |
-                        (wants_delegation() ? nfs::kWantWriteDelegation : nfs::kWantNoDelegation),
+                        (requests_delegation ? nfs::kWantWriteDelegation : nfs::kWantNoDelegation),
         .owner = {core_.session.get_client_id(), owner_name}};
     if (name_count > 0) args.claim = {nfs::ClaimType::kName, location_.components.back()};
     if (creation_token_) {

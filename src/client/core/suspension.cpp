@@ -12,7 +12,8 @@ constexpr Duration kPollInterval = std::chrono::milliseconds{2};
 
 /// Starts to return what the core has. Returns true if no server has to recall anything from it.
 bool return_authority(CoreState& core) {
-  bool is_done = core.session.count_requests(Priority::kUrgent) == 0;
+  bool is_done =
+      core.session.count_requests(Priority::kUrgent) == 0 && !core.session.awaits_delegation();
   for (const auto& [handle, file] : core.files) {
     mark_recalled(core, *file);
     return_all_ranges(core, *file);

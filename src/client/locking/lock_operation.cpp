@@ -234,9 +234,9 @@ void LockOperation::handle_failure(const Error& error) {
 bool LockOperation::encode_changes(CallBuilder& builder) {
   const bool is_last_compound = changes_.encode(core_, file_, builder);
   if (changes_.get_encoded_count() == 0) return false;
-  is_delegation_requested_ = is_last_compound && is_delegation_request_due(core_, file_) &&
-                             !overlaps_submitted_operation();
-  if (is_delegation_requested_) request_delegation(core_, file_, builder);
+  requests_delegation = is_last_compound && is_delegation_request_due(core_, file_) &&
+                        !overlaps_submitted_operation();
+  if (requests_delegation) request_delegation(core_, file_, builder);
   return true;
 }
 
@@ -249,7 +249,7 @@ bool LockOperation::overlaps_submitted_operation() const {
 
 bool LockOperation::decode_changes(Reply& reply) {
   if (!changes_.decode(file_, reply)) return false;
-  if (is_delegation_requested_) handle_delegation_result(core_, file_, reply);
+  if (requests_delegation) handle_delegation_result(core_, file_, reply);
   return true;
 }
 

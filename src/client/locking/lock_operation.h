@@ -111,7 +111,6 @@ class LockOperation : public Request {
   LockOperationList::iterator position_;  // Valid in kSubmitted.
   int hold_count_ = 0;
   bool is_commit_requested_ = false;
-  bool is_delegation_requested_ = false;
 };
 
 /// `operation` takes the position of a queued `predecessor`, whose call it continues.

@@ -101,6 +101,10 @@ void CoreState::execute(TimePoint time, absl::FunctionRef<void(CoreState&)> acti
   action(*this);
   run_pending_work();
   update_fencing_deadline(*this);
+  if (shared->has_unreported_restoration && now < fencing_deadline && are_other_leases_valid()) {
+    shared->has_unreported_restoration = false;
+    report_event(EventType::kLeaseRestored);
+  }
   if ((!files.empty() || session.has_sent_mutation()) &&
       !std::exchange(is_group_use_recorded, true)) {
     effects.record_group_use(session.get_server_scope());

@@ -268,6 +268,7 @@ struct CoreState : CoreContext, SessionListener {
     effects.record_unbounded_changes();
   }
   void end_other_change_leases(bool renews_leases) override;
+  void handle_restored_lease() override { shared->has_unreported_restoration = true; }
 
   const std::shared_ptr<SharedState> shared;
   /// The files with an unstable write, acknowledged or in flight, by serial.

@@ -26,8 +26,9 @@ struct SharedState {
   std::atomic<bool> is_halted = false;
   bool is_memory_release_scheduled = false;
   std::vector<CoreState*> cores;
-  bool has_unbounded_changes = false;  ///< See kChangeWindow.
-  bool is_suspended = false;           ///< No core takes a delegation.
+  bool has_unbounded_changes = false;       ///< See kChangeWindow.
+  bool is_suspended = false;                ///< No core takes a delegation.
+  bool has_unreported_restoration = false;  ///< Of a lease.
   size_t uncommitted_byte_count = 0;
   /// The thread that makes the current call does nothing else until that call is complete.
   bool is_caller_blocked = false;

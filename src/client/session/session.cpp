@@ -164,6 +164,11 @@ size_t Session::count_requests(Priority last_priority) const {
          queue_.count_requests(is_counted);
 }
 
+bool Session::awaits_delegation() const {
+  return std::ranges::any_of(
+      slots_, [](const Slot& slot) { return slot.request && slot.request->requests_delegation; });
+}
+
 bool Session::awaits_shutdown_progress() const {
   const auto is_counted = [](const Slot& slot) {
     return slot.request && slot.request->retry_count == 0 &&
@@ -474,7 +479,8 @@ void Session::update_lease_state() {
   if (!was_ever_ready_ || abort_error_) return;
   const bool is_expired = context_.now >= lease_.get_deadline();
   if (std::exchange(is_expiry_reported_, is_expired) != is_expired) {
-    context_.report_event(is_expired ? EventType::kLeaseExpired : EventType::kLeaseRestored);
+    is_expired ? context_.report_event(EventType::kLeaseExpired)
+               : listener_.handle_restored_lease();
   }
   if (is_expired || lease_waiters_.empty()) return;
   for (const auto& action : std::exchange(lease_waiters_, {})) action();

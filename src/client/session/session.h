@@ -58,6 +58,9 @@ class SessionListener {
   [[nodiscard]] virtual bool may_release_state() const = 0;
   /// The server has state of the process that `proof` is about.
   virtual void release_dead_client(ProcessExitProof proof) = 0;
+  /// The lease is valid again. The application learns that once its locks in all groups are
+  /// certain.
+  virtual void handle_restored_lease() = 0;
   /// No session can be established with this server.
   virtual void handle_fatal_error(const Error& error) = 0;
 };
@@ -102,6 +105,8 @@ class Session {
   static constexpr size_t kReclaimCompletionSize = 3;
   /// The requests, queued or in flight, from kUrgent to `last_priority`.
   [[nodiscard]] size_t count_requests(Priority last_priority = Priority::kNormal) const;
+  /// Whether the reply to a call in flight may grant a delegation.
+  [[nodiscard]] bool awaits_delegation() const;
   /// Not 0, and distinct from those of other instances of this client.
   [[nodiscard]] uint64_t allocate_call_serial() {
     return (context_.options.verifier >> 1) + ++call_count_;
