@@ -94,6 +94,11 @@ rangefs_status rangefs_connect(const char* addresses, const rangefs_client_optio
                                rangefs_client** client);
 /* Fails pending calls, closes all files and releases their locks. Idempotent. */
 void rangefs_shut_down(rangefs_client* client);
+/* For an interpreter, whose signal handlers cannot run during a call. Once a call of the process's
+ * main thread has waited for 2 s, and while its client cannot reach a server, that thread calls
+ * `check` every 0.1 s. A nonzero result shuts that client down. NULL removes the check. */
+void rangefs_set_interrupt_check(int (*check)(void));
+
 /* Shuts the client down and frees it. Its files must still be freed. Accepts NULL. */
 void rangefs_free_client(rangefs_client* client);
 

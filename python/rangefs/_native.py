@@ -1,5 +1,6 @@
 """Declarations of rangefs.h, and conversions between its values and Python's."""
 
+import atexit
 import ctypes
 import operator
 import os
@@ -7,7 +8,7 @@ from collections.abc import Callable, Sequence
 from ctypes import POINTER, c_char_p, c_int, c_int64, c_size_t, c_uint32, c_uint64, c_void_p
 from typing import Any
 
-from rangefs import _errors
+from rangefs import _errors, _signals
 
 OK = 0
 TIMED_OUT = 3
@@ -122,6 +123,7 @@ def _load_library() -> ctypes.CDLL:
         "is_outcome_unknown": (c_int, []),
         "connect": (c_int, [c_char_p, POINTER(ClientOptions), output]),
         "shut_down": (None, [handle]),
+        "set_interrupt_check": (None, [c_void_p]),
         "free_client": (None, [handle]),
         "prepare_for_suspend": (c_int, [handle, c_int64]),
         "resume": (c_int, [handle]),
@@ -173,6 +175,10 @@ def _load_library() -> ctypes.CDLL:
         function = getattr(loaded, f"rangefs_{suffix}")
         function.restype = result_type
         function.argtypes = argument_types
+        if result_type is c_int:
+            function.errcheck = _signals.raise_handler_exception
+    loaded.rangefs_set_interrupt_check(ctypes.cast(_signals.interrupt_check, c_void_p))
+    atexit.register(loaded.rangefs_set_interrupt_check, None)
     return loaded
 
 

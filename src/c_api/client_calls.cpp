@@ -7,6 +7,7 @@
 #include <array>
 
 #include "c_api/call_support.h"
+#include "client/driver/driver.h"
 
 using namespace rangefs::c_api;
 using namespace rangefs::client;
@@ -113,6 +114,8 @@ rangefs_status rangefs_connect(const char* addresses, const rangefs_client_optio
 void rangefs_shut_down(rangefs_client* client) {
   if (is_usable(client)) client->client->shut_down();
 }
+
+void rangefs_set_interrupt_check(int (*check)()) { Driver::set_interrupt_check(check); }
 
 void rangefs_free_client(rangefs_client* client) {
   rangefs_shut_down(client);

@@ -36,6 +36,9 @@ constexpr Duration kNoticeTimeout = 100ms;
 /// Below kLongLockWait, so that a series of lock calls does not set the timer for each.
 constexpr Duration kTimerPostponement = 300ms;
 constexpr Duration kShutdownTimeout = 2s;
+/// Longer than a failover, which a call should outlast.
+constexpr Duration kMinInterruptibleWait = 2s;
+constexpr std::chrono::milliseconds kInterruptCheckInterval{100};
 constexpr Duration kThreadRetryDelay = 100ms;
 /// For this long, the background thread serves no other replica group.
 constexpr Duration kBackgroundConnectTimeout = 500ms;
@@ -740,13 +743,17 @@ void Driver::wait_for_completion(Lock& lock, Waiter& waiter) {
                 "a callback must not make a blocking call");
   apply_effects(lock);
   if (waiter.is_done || is_halted()) return;
+  const bool is_interruptible = interrupt_check_ != nullptr && gettid() == getpid();
+  const TimePoint start_time = is_interruptible ? BootClock::now() : TimePoint{};
   if (polling_waiter_ == nullptr) {
     polling_waiter_ = &waiter;
     polling_thread_ = std::this_thread::get_id();
     // A long wait leaves the sockets to later calls, whose replies would otherwise wake two
     // threads. With an event loop, this may be the only thread that receives.
     while (!waiter.is_done && (waiter.overtaking_count < kMaxOvertakingCount || is_loop_thread())) {
-      poll_events(lock, caller_epoll_.get());
+      poll_events(lock, caller_epoll_.get(),
+                  is_interruptible ? static_cast<int>(kInterruptCheckInterval.count()) : -1);
+      if (is_interruptible && !waiter.is_done) check_for_interrupt(lock, start_time);
     }
     polling_waiter_ = nullptr;
     if (waiter.is_done) return;
@@ -754,7 +761,29 @@ void Driver::wait_for_completion(Lock& lock, Waiter& waiter) {
   std::condition_variable condition;
   waiter.condition = &condition;
   ++sleeping_waiter_count_;
-  condition.wait(lock, [&] { return waiter.is_done; });
+  const auto is_done = [&] { return waiter.is_done; };
+  if (!is_interruptible) return condition.wait(lock, is_done);
+  while (!condition.wait_for(lock, kInterruptCheckInterval, is_done)) {
+    check_for_interrupt(lock, start_time);
+  }
+}
+
+void Driver::check_for_interrupt(Lock& lock, TimePoint wait_start_time) {
+  static thread_local bool is_checking = false;  // The check may call the library.
+  const auto is_unreachable = [](const auto& channel) {
+    return channel->core.needs_connection() && !channel->core.is_ready();
+  };
+  const auto check = interrupt_check_.load();
+  if (check == nullptr || BootClock::now() < wait_start_time + kMinInterruptibleWait ||
+      std::ranges::none_of(channels_, is_unreachable) || std::exchange(is_checking, true)) {
+    return;
+  }
+  lock.unlock();
+  const bool is_interrupted = check() != 0;
+  is_checking = false;
+  // A change that is on its way cannot be withdrawn, so its client's locks must end with it.
+  if (is_interrupted) shut_down();
+  lock.lock();
 }
 
 void Driver::wake_waiter(Waiter& waiter) {
@@ -786,10 +815,11 @@ void Driver::run_background_thread() {
   }
 }
 
-void Driver::poll_events(Lock& lock, int epoll) {
+void Driver::poll_events(Lock& lock, int epoll, int timeout_ms) {
   EventBuffer buffer;
   lock.unlock();
-  const std::span<const epoll_event> events = wait_for_epoll(epoll, buffer, /*may_block=*/true);
+  const std::span<const epoll_event> events =
+      wait_for_epoll(epoll, buffer, /*may_block=*/true, timeout_ms);
   lock.lock();
   run_or_halt(lock, [&] { handle_events(lock, events); });
 }

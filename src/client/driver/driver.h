@@ -98,6 +98,9 @@ class Driver final : private GroupSet {
     });
   }
 
+  /// See `rangefs_set_interrupt_check`.
+  static void set_interrupt_check(int (*check)()) { interrupt_check_ = check; }
+
   /// See `Client::begin_batch`.
   void begin_batch() { batching_thread_ = std::this_thread::get_id(); }
   void end_batch() {
@@ -263,10 +266,12 @@ class Driver final : private GroupSet {
   void replace_group_servers(uint32_t group_index, const Referral& referral) override;
 
   void wait_for_completion(Lock& lock, Waiter& waiter);
+  /// Shuts the client down if a server is unreachable and the interrupt check asks for it.
+  void check_for_interrupt(Lock& lock, TimePoint wait_start_time);
   void wake_waiter(Waiter& waiter);
   void run_background_thread();
   /// Waits for the events of `epoll` without the mutex, and handles them.
-  void poll_events(Lock& lock, int epoll);
+  void poll_events(Lock& lock, int epoll, int timeout_ms = -1);
   void handle_events(Lock& lock, std::span<const epoll_event> events);
   [[nodiscard]] bool is_loop_thread() const {
     return loop_ && loop_->thread_id == std::this_thread::get_id();
@@ -285,6 +290,7 @@ class Driver final : private GroupSet {
                   absl::FunctionRef<TimePoint()> get_deadline);
 
   static inline std::atomic<uint32_t> fork_count_{0};
+  static inline std::atomic<int (*)()> interrupt_check_{nullptr};
   const uint32_t initial_fork_count_ = fork_count_;
   std::atomic<uint64_t> message_count_{0};  // The sum of the cores' `Statistics::message_count`.
 

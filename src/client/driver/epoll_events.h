@@ -27,9 +27,10 @@ inline void unwatch_descriptor(int epoll, int descriptor) {
 }
 
 /// Returns the part of `buffer` that it has filled.
-inline std::span<const epoll_event> wait_for_epoll(int epoll, EventBuffer& buffer, bool may_block) {
+inline std::span<const epoll_event> wait_for_epoll(int epoll, EventBuffer& buffer, bool may_block,
+                                                   int timeout_ms = -1) {
   const int count =
-      epoll_wait(epoll, buffer.data(), static_cast<int>(buffer.size()), may_block ? -1 : 0);
+      epoll_wait(epoll, buffer.data(), static_cast<int>(buffer.size()), may_block ? timeout_ms : 0);
   return std::span{buffer}.first(std::max(count, 0));
 }
 

@@ -187,6 +187,13 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
           : nfs::kShareWrite;
   if ((state.open->access & required_access) == 0) return Status::kOpenMode;
 
+  // The library closes a second open of a file, and then locks under the first. A wait under the
+  // second would lose its position in the queue.
+  if (args.type >= LockType::kBlockingRead && args.locker.stateid == nfs::kCurrentStateid &&
+      args.locker.is_new_owner && state.holder->opens.size() > 1 && client.has_extensions()) {
+    return Status::kDelay;
+  }
+
   const bool is_new_owner = state.lock == nullptr;
   const std::string_view owner = is_new_owner ? args.locker.owner.name : state.lock->owner_name;
   lock.owner = is_new_owner ? find_owner_id(*file, client, owner) : state.lock->owner_id;
