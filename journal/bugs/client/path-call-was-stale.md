@@ -12,4 +12,4 @@ name.
 
 **Cost.** None.
 
-**Tests.** `mount/path_call_is_stale_after_restart`. OPENTEST
+**Tests.** `mount/path_call_is_stale_after_restart`. The open's case was seen 3 times in 24 million calls, and has no test.

@@ -10,6 +10,7 @@ parts.
 **Fix.** The first part asks for the file's size. A later part past that size has a VERIFY that the file ends at its offset; if
 that fails, it waits until it is the first unacknowledged one. This replaces the rule that a short last part waits for the others.
 
-**Cost.** The other parts of a write above 1 MiB wait for the reply to the first. MEASURE
+**Cost.** The other parts of a write above 1 MiB wait for the reply to the first. Extending stable writes of 8 MiB on loopback
+went from 268, 270 and 281 MiB/s to 237, 230 and 246, in alternating runs on a busy host. Unstable ones stayed near 345.
 
 **Tests.** `core/freed_space_leaves_hole_in_refused_write`.
