@@ -252,16 +252,13 @@ Result<ServerStream> Connector::connect_and_select_store(TimePoint deadline) {
       complete_selection(deadline);
       store_id = selection_->select_store();
     }
-    if (!store_id || (store_id->empty() && !found_id.empty())) continue;
+    if (!store_id) continue;
     selection_.reset();
     set_expected_store_id(*store_id);
     has_selected_store_ = !store_id->empty();
-    while (server && !store_id->empty() &&
-           (!server->members || server->members->store_id != *store_id)) {
-      server = connect(deadline, /*has_state=*/false);
-      if (BootClock::now() >= deadline) break;
-    }
-    return server;
+    // A server without a group may have that store too, which its session shows.
+    if (found_id.empty() || found_id == *store_id) return server;
+    return connect(deadline, /*has_state=*/false);
   } while (sleep_for(kMaxPause) && BootClock::now() < deadline);
   return tl::make_unexpected(
       Error{.code = ErrorCode::kConnectionFailed,

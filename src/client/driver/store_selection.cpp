@@ -29,6 +29,7 @@ std::map<std::string, StoreSelection::Candidate> StoreSelection::list_candidates
     }
     candidates[answer.members.store_id] = {answer.is_root, addresses.size()};
   }
+  if (candidates.size() > 1) candidates.erase("");
   return candidates;
 }
 

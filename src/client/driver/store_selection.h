@@ -18,9 +18,9 @@ class StoreSelection {
   [[nodiscard]] bool has_answer(const Endpoint& endpoint) const;
   /// Whether the addresses without an answer need not be asked.
   [[nodiscard]] bool is_decided() const;
-  /// The store ID, which is empty for a server without a group. A root group precedes the groups
-  /// that have joined one, and then the store of the most addresses. No value after a tie, or if
-  /// the only evidence is a minority of addresses in a group that is no root group.
+  /// The store ID, which is empty if no member of a group has answered. A root group precedes the
+  /// groups that have joined one, and then the store of the most addresses. No value after a tie,
+  /// or if the only evidence is a minority of addresses in a group that is no root group.
   [[nodiscard]] std::optional<std::string> select_store() const;
 
  private:
