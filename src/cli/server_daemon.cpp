@@ -63,6 +63,8 @@ tl::expected<void, std::string> ServerDaemon::start() {
   }
   if (!config_.mountpoint.empty()) {
     RANGEFS_RETURN_IF_ERROR(MountSupervisor::check_data_directory(config_.data_directory));
+    RANGEFS_RETURN_IF_ERROR(
+        MountSupervisor::prepare_mountpoint(config_.data_directory, config_.mountpoint));
   }
   auto saved_rules = read_saved_rules(config_.data_directory);
   RANGEFS_RETURN_IF_ERROR(saved_rules);
@@ -83,8 +85,9 @@ tl::expected<void, std::string> ServerDaemon::start_single_server() {
   host_witness_ = HostWitnessFile::open_file(
       config_.data_directory,
       std::ranges::any_of(config_.transport.listen_endpoints, &Endpoint::is_unix));
-  RANGEFS_RETURN_IF_ERROR(start_admin());
-  RANGEFS_RETURN_IF_ERROR(start_service(*store_, {}));
+  const auto started = start_admin().and_then([&] { return start_service(*store_, {}); });
+  if (!started) store_->record_failed_start();
+  RANGEFS_RETURN_IF_ERROR(started);
   return start_mount({format_endpoint(config_.get_mount_endpoint())});
 }
 
@@ -201,6 +204,10 @@ tl::expected<void, std::string> ServerDaemon::start_admin() {
   });
   admin_->add_metrics([this] { return collect_metrics(); });
   admin_->add_health_check([this] { return check_health(); });
+  if (!config_.mountpoint.empty()) {
+    admin_->add_health_source(std::bind_front(&MountSupervisor::check_health,
+                                              config_.data_directory, config_.mountpoint));
+  }
   if (config_.monitor) {
     config_.monitor->port = admin_->get_monitor_port();
     fmt::print("monitor on http://{}/\n", format_endpoint(*config_.monitor));
@@ -224,6 +231,10 @@ tl::expected<void, std::string> ServerDaemon::start_mount(
 
 bool ServerDaemon::poll_readiness() {
   constexpr std::chrono::seconds kUnavailabilityTimeout{10};
+  if (!config_.mountpoint.empty() &&
+      !MountSupervisor::is_mounted(config_.data_directory, config_.mountpoint)) {
+    return false;
+  }
   if (!node_) return true;
   const GroupStatus status = node_->get_status();
   if (!status.unavailability_reason.empty()) {
@@ -254,6 +265,7 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
                                                             std::function<bool()> may_reply) {
   const std::function<bool()> has_lease = may_reply;
   if (shared_rules_) {
+    shared_rules_->confirm_rules(node_->read_etcd_entries(shared_rules_->list_keys()));
     may_reply = [this, has_lease] { return is_service_ready() && has_lease(); };
   }
   NfsServerOptions options = config_.nfs;
