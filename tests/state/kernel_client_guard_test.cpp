@@ -446,6 +446,28 @@ TEST_F(KernelClientGuardTest, SecondOpenOfASnapshotFileAdvancesTheSameStateid) {
   EXPECT_EQ(open_copy().stateid.seqid, 1);
 }
 
+TEST_F(KernelClientGuardTest, CurrentPermissionsChangeTheAttributesOfASnapshotsDirectory) {
+  store->create_named_snapshot("sunday").value();
+  const auto get_change = [&] {
+    const Reply reply = kernel_->call_server(PutRootFhArgs{}, LookupArgs{".snapshot"},
+                                             LookupArgs{"sunday"}, GetAttrArgs{{Attr::kChange}});
+    return reply.record.substr(reply.result_offsets.at(Op::kGetAttr));
+  };
+  const std::string previous_change = get_change();
+  store->update_metadata(kRootFileId, {.mode = 0755}).value();
+  EXPECT_NE(get_change(), previous_change);
+}
+
+TEST_F(KernelClientGuardTest, LinuxIsToldOfAShorterLeaseThanOtherClients) {
+  const auto get_lease_seconds = [](TestClient& client) {
+    const Reply reply = client.call_server(PutRootFhArgs{}, GetAttrArgs{{Attr::kLeaseTime}});
+    return XdrReader{std::string_view{reply.record}.substr(reply.record.size() - 4)}
+        .read_value<uint32_t>();
+  };
+  EXPECT_EQ(get_lease_seconds(*kernel_), 8);
+  EXPECT_EQ(get_lease_seconds(add_client("clerk")), kLease.count());
+}
+
 TEST_F(PendingChangeTest, UnlockDoesNotWaitForALaterWrite) {
   ASSERT_EQ(wait_for_status(*kernel_, send_write(*kernel_, ledger_)), Status::kGrace);
   ASSERT_EQ(wait_for_status(*kernel_, send_unlock()), Status::kDelay);
@@ -718,6 +740,21 @@ TEST_P(ArrivalOrderTest, UnlockWaitsForTheRetryOfAWriteThatFailsInSequence) {
   EXPECT_EQ(unlock_guard(2, 1), Status::kDelay);
   ASSERT_EQ(call_server(3, 1, file, write), Status::kOk);
   EXPECT_EQ(unlock_guard(4, 1), Status::kOk);
+}
+
+TEST_F(KernelClientGuardTest, OneWriteOfEachFileIsDelayedWhileAnUnlockWaitsForTheQueue) {
+  kernel_->highest_slot_id = 15;
+  ASSERT_EQ(kernel_->get_reply(send_unlock()).status, Status::kDelay);
+  EXPECT_EQ(write_ledger("first"), Status::kOk);
+  advance_time(1100ms);
+  EXPECT_EQ(write_ledger("second"), Status::kDelay);
+  EXPECT_EQ(write_ledger("third"), Status::kOk);
+  EXPECT_EQ(write_ledger("second"), Status::kDelay);
+  kernel_->highest_slot_id = 0;
+  const uint32_t unlock = send_unlock();
+  EXPECT_FALSE(kernel_->has_reply(unlock));
+  EXPECT_EQ(write_ledger("second"), Status::kOk);
+  EXPECT_EQ(wait_for_status(*kernel_, unlock), Status::kOk);
 }
 
 TEST_P(ArrivalOrderTest, GapExpiresOnAHostThatIsNeverIdle) {

@@ -164,6 +164,11 @@ size_t Session::count_requests(Priority last_priority) const {
          queue_.count_requests(is_counted);
 }
 
+bool Session::awaits_delegation() const {
+  return std::ranges::any_of(
+      slots_, [](const Slot& slot) { return slot.request && slot.request->requests_delegation; });
+}
+
 bool Session::awaits_shutdown_progress() const {
   const auto is_counted = [](const Slot& slot) {
     return slot.request && slot.request->retry_count == 0 &&
@@ -415,7 +420,7 @@ void Session::discard_session() {
   std::vector<UnresolvedCall> calls;
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     if (slots_[index].request)
-      calls.push_back({index, slots_[index].call_serial, release_slot(index)});
+      calls.push_back({index, slots_[index].call_serial, release_slot(index), session_identity_});
   }
   std::stable_sort(calls.begin(), calls.end(), [](const auto& left, const auto& right) {
     return left.request->send_time > right.request->send_time;
@@ -474,7 +479,8 @@ void Session::update_lease_state() {
   if (!was_ever_ready_ || abort_error_) return;
   const bool is_expired = context_.now >= lease_.get_deadline();
   if (std::exchange(is_expiry_reported_, is_expired) != is_expired) {
-    context_.report_event(is_expired ? EventType::kLeaseExpired : EventType::kLeaseRestored);
+    is_expired ? context_.report_event(EventType::kLeaseExpired)
+               : listener_.handle_restored_lease();
   }
   if (is_expired || lease_waiters_.empty()) return;
   for (const auto& action : std::exchange(lease_waiters_, {})) action();

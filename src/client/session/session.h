@@ -58,6 +58,9 @@ class SessionListener {
   [[nodiscard]] virtual bool may_release_state() const = 0;
   /// The server has state of the process that `proof` is about.
   virtual void release_dead_client(ProcessExitProof proof) = 0;
+  /// The lease is valid again. The application learns that once its locks in all groups are
+  /// certain.
+  virtual void handle_restored_lease() = 0;
   /// No session can be established with this server.
   virtual void handle_fatal_error(const Error& error) = 0;
 };
@@ -102,6 +105,8 @@ class Session {
   static constexpr size_t kReclaimCompletionSize = 3;
   /// The requests, queued or in flight, from kUrgent to `last_priority`.
   [[nodiscard]] size_t count_requests(Priority last_priority = Priority::kNormal) const;
+  /// Whether the reply to a call in flight may grant a delegation.
+  [[nodiscard]] bool awaits_delegation() const;
   /// Not 0, and distinct from those of other instances of this client.
   [[nodiscard]] uint64_t allocate_call_serial() {
     return (context_.options.verifier >> 1) + ++call_count_;
@@ -189,6 +194,7 @@ class Session {
     uint32_t slot_index = 0;
     uint64_t serial = 0;
     std::shared_ptr<Request> request;
+    std::string identity;  ///< Of its session.
   };
 
   /// The low bits of an XID are its slot index, or kMaxSlotCount for a call outside the session.
@@ -307,6 +313,8 @@ class Session {
   ServerClock server_clock_;
   TimePoint last_death_check_time_;
   std::optional<TimePoint> first_refusal_time_;  ///< Since that check.
+  std::string session_identity_;                 ///< See `CoreEffects::get_own_identity`.
+  bool was_refused_ = false;                     ///< The last connection's set-up was denied.
   std::deque<UnresolvedCall> unresolved_calls_;  // The latest first.
   uint64_t call_count_ = 0;
 
