@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <list>
+#include <map>
 
 #include "client/cache/file_cache.h"
 #include "client/cache/scan_detector.h"
@@ -30,6 +31,18 @@ struct OwnerState {
   /// Of the owner's operations that are with the session. Overlapping ones are never in flight
   /// together, so replies cannot be applied in a different order than the server's.
   absl::btree_map<uint64_t, uint64_t> busy_ranges;  ///< First offset by last offset.
+};
+
+/// See locking/wait_groups.cpp.
+struct WaitGroups {
+  using Key = std::tuple<uint64_t, uint64_t, LockKind>;
+  struct Group {
+    size_t active_count = 0;
+    LockOperationList deferred;
+  };
+
+  std::map<Key, Group> groups;
+  std::map<OwnerId, LockOperationList::iterator> deferred_calls;
 };
 
 /// Writes that the server acknowledged but could lose in a crash (RFC 8881 section 18.32.3). They
@@ -138,7 +151,10 @@ struct FileState : std::enable_shared_from_this<FileState> {
   LockOperationList lock_operations;
   /// The others. They are kept apart so that scheduling does not visit them.
   LockOperationList submitted_lock_operations;
+  WaitGroups wait_groups;
   size_t submitted_release_count = 0;
+  /// Unlocks that have reported success, and will split a lock of the table.
+  size_t pending_split_count = 0;
   bool is_waiting_for_lease = false;
   /// They must learn of every later lock call, so the fast path is off while one exists.
   std::vector<std::weak_ptr<LockUndo>> lock_undos;
@@ -158,6 +174,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
   const ChangeNotices& change_notices;
   const std::atomic<TimePoint>& foreign_deadline;
   const std::atomic<size_t>& indirectly_guarded_count;
+  std::atomic<bool>& is_client_halted;
   std::atomic<bool> is_delegated{false};
   std::atomic<bool> is_lost{false};
   std::atomic<uint64_t> delegation_serial{0};
@@ -275,13 +292,21 @@ struct CoreState : CoreContext, SessionListener {
   std::vector<std::shared_ptr<Request>> blocked_requests;
   /// Counts this client's links, removals and renames, which change attributes without a recall.
   uint64_t namespace_version = 0;
-  size_t reserved_lock_count = 0;    ///< At least the sum of the files' lock quotas.
-  TimePoint range_check_time;        ///< The latest deadline of an idle check.
-  uint64_t unread_record_count = 0;  ///< Server locks since a leased record was last read.
+  size_t reserved_lock_count = 0;      ///< At least the sum of the files' lock quotas.
+  size_t transferred_owner_count = 0;  ///< Since the latest `free_idle_owners`.
+  TimePoint range_check_time;          ///< The latest deadline of an idle check.
+  uint64_t unread_record_count = 0;    ///< Server locks since a leased record was last read.
   bool server_supports_want_delegation = true;
   /// Of the latest unlock or close that dropped a lock, apart from those of the fast path, which
   /// all precede the lease deadline. A lock that was held past the deadline may have been lost.
   TimePoint last_release_time = TimePoint::min();
+  /// Past `deadline` the core grants nothing, so the search for a file with locks is repeated only
+  /// once that `file` has none. It is null if the search has found none.
+  struct LockSearch {
+    std::optional<TimePoint> deadline;
+    FileReference file;
+  };
+  mutable LockSearch lock_search;
   /// From then on this core may find that it has lost a lock, which ends the other cores' locks
   /// too.
   TimePoint fencing_deadline = TimePoint::max();

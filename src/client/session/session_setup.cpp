@@ -16,6 +16,7 @@ using nfs::Status;
 constexpr const char* kImplementationDomain = "rangefs.invalid";
 constexpr Duration kSetupRetryDelay = 50ms;
 constexpr Duration kOtherStoreRetryDelay = 500ms;
+constexpr Duration kRefusalRetryDelay = 500ms;
 constexpr uint32_t kMaxOperationCount = 1024;
 constexpr uint32_t kMaxCachedReplySize = 32768;
 constexpr uint32_t kMaxCallbackSize = 16384;
@@ -71,6 +72,7 @@ class Session::Negotiation : public Request {
     return true;
   }
   void handle_reply(Reply& reply) override {
+    session_.features_ = 0;
     if (nfs::ExtensionsResult result; reply.take_result(result)) {
       if (!nfs::has_extensions(result.features)) {
         return session_.listener_.handle_fatal_error(make_errno_error(
@@ -101,7 +103,10 @@ class Session::Negotiation : public Request {
     session_.decode_call_queries(reply, query_count_);
     session_.start_recovery();
   }
-  void handle_failure(const Error& /*error*/) override { session_.start_recovery(); }
+  void handle_failure(const Error& /*error*/) override {
+    session_.features_ = 0;
+    session_.start_recovery();
+  }
 
  private:
   Session& session_;
@@ -233,16 +238,28 @@ void Session::retry_setup(Status status) {
     return;
   }
   if (is_ready()) return;
-  // A server on this host checks the credentials against the socket's owner. Only a new socket can
-  // succeed, once the process has its original user ID again.
-  const bool needs_new_socket = status == Status::kAccess && context_.effects.has_user_changed();
-  if (needs_new_socket && !is_lease_valid()) {
-    return listener_.handle_fatal_error(make_errno_error(
-        EACCES, "cannot reconnect: the effective user ID has changed since the client connected"));
+  if (status != Status::kAccess && status != Status::kWrongSec) {
+    setup_timer_ =
+        context_.timers.add_timer(context_.now + kSetupRetryDelay, [this] { start_setup(); });
+    return;
   }
-  setup_timer_ = context_.timers.add_timer(
-      context_.now + kSetupRetryDelay,
-      [this, needs_new_socket] { needs_new_socket ? drop_connection() : start_setup(); });
+  // A connection's rights are constant. A new one may have another certificate, address or user.
+  Duration delay = kSetupRetryDelay;
+  if (context_.effects.has_user_changed()) {
+    // A server on this host checks the credentials against the socket's owner, so the process needs
+    // its original user ID again.
+    if (!is_lease_valid()) {
+      return listener_.handle_fatal_error(make_errno_error(
+          EACCES,
+          "cannot reconnect: the effective user ID has changed since the client connected"));
+    }
+  } else if (std::exchange(was_refused_, true)) {
+    // Without its rights, the client must not use its delegations either.
+    lease_.expire(context_.now);
+    update_lease_state();
+    delay = kRefusalRetryDelay;
+  }
+  setup_timer_ = context_.timers.add_timer(context_.now + delay, [this] { drop_connection(); });
 }
 
 void Session::bind_connection() {
@@ -276,6 +293,10 @@ void Session::refuse_other_store() {
 }
 
 bool Session::adopt_client_id(const nfs::ExchangeIdResult& result) {
+  if (!context_.effects.is_expected_store(result.server_scope)) {
+    refuse_other_store();
+    return false;
+  }
   if (epoch_ != 0 && result.server_scope != server_scope_) {
     // The scope of a rangefs server is its store ID. The root group's referrals name the others'.
     if (is_server_rangefs_ && context_.options.group_index == 0) {
@@ -298,6 +319,7 @@ bool Session::adopt_client_id(const nfs::ExchangeIdResult& result) {
 
 bool Session::adopt_session(const nfs::CreateSessionResult& result) {
   session_id_ = result.session_id;
+  session_identity_ = context_.effects.get_own_identity();
   limits_ = result.fore_channel;
   limits_.max_requests = std::min(limits_.max_requests, kMaxSlotCount);
   phase_ = Phase::kBound;
@@ -309,7 +331,8 @@ bool Session::adopt_session(const nfs::CreateSessionResult& result) {
   ++epoch_;
   // A timer of the previous recovery may have queued a RECLAIM_COMPLETE since its session ended.
   queue_.erase_requests(Priority::kRecovery);
-  features_ = 0;
+  // Until the negotiation ends, new calls expect the features that the server had.
+  if (!is_server_rangefs_) features_ = 0;
   is_epoch_current_ = false;
   server_clock_ = {};
   listener_.erase_server_state();
@@ -359,6 +382,7 @@ std::shared_ptr<Request> Session::make_reclaim_completion() {
 
 void Session::enter_ready_state() {
   was_ever_ready_ = true;
+  was_refused_ = false;
   if (std::exchange(is_outage_reported_, false)) context_.report_event(EventType::kRecovered);
 }
 
