@@ -111,5 +111,23 @@ TEST_F(RestartSafetyTest, OnlyAReclaimingWriterChoosesTheTimesOfItsWrites) {
   EXPECT_EQ(begin_resend(written), Status::kNoGrace);
 }
 
+TEST_F(RestartSafetyTest, AQuotaRefusesEveryWriteButAResend) {
+  TestClient& client = add_client("library", 1000, /*is_library=*/true);
+  const OpenFile file = client.open_file("ledger", kShareBoth | kWantNoDelegation);
+  ASSERT_TRUE(store->set_quota({QuotaTarget::Kind::kUser, 1000}, {.max_bytes = 1}));
+  client.call_server(PutFhArgs{file.filehandle}, CommitArgs{});
+  restart_server();
+  client.establish_session();
+  client.call_server(ExtensionsArgs{});
+  const OpenFile reclaimed = client.get_opened_file(client.send_reclaim(file));
+  const auto write_record = [&](uint64_t index) {
+    const WriteArgs write{reclaimed.stateid, index * kRecordSize, Stability::kFileSync, "x"};
+    return client.call_server(PutFhArgs{file.filehandle}, write).status;
+  };
+  EXPECT_EQ(write_record(0), Status::kOk);
+  client.complete_reclaims();
+  EXPECT_EQ(write_record(1), Status::kDQuot);
+}
+
 }  // namespace
 }  // namespace rangefs::nfs

@@ -107,6 +107,15 @@ TEST_F(WaitBoundTest, AllHoldersOfSharedRangesShareOneLease) {
   EXPECT_LE(wait_, kMaxWait);
 }
 
+TEST_F(WaitBoundTest, TheErrorOfAnOverdueRecallDoesNotWaitForAStalledDisk) {
+  is_disk_stalled = true;
+  second_holder_.send_request(PutFhArgs{second_.filehandle}, WriteArgs{.data = "n"});
+  const auto run_holders = [&] { run_holder(first_holder_, first_, kNever); };
+  EXPECT_EQ(retry_call(run_holders, PutFhArgs{first_.filehandle}, make_probe()),
+            Status::kLockRange);
+  is_disk_stalled = false;
+}
+
 TEST_F(WaitBoundTest, TheReportedAgeOfACallCountsTowardItsWait) {
   const uint32_t xid =
       clerk_.send_request(SetCallAgeArgs{9500}, PutFhArgs{first_.filehandle}, make_probe());

@@ -9,7 +9,7 @@ on a loaded machine, and 12.2 s with 0.5.0. The case allows 13 s.
 waits, and competes with the event loops for its mutex. A gap of over 100 ms between ticks counts as a pause of the server. [The
 first fix](parked-requests-delay-other-files.md) had only limited their number.
 
-**Fix.** A timer passes the compounds that it wakes to the event loops. The same wait then took 9.8 s; the holder's last renewal
+**Fix.** A timer passes the compounds that it wakes to the event loops. The same wait then took 9.8 to 10.0 s in three runs; the holder's last renewal
 precedes it.
 
 **Cost.** None measured.

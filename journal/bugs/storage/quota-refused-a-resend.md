@@ -11,4 +11,5 @@ was fenced.
 
 **Cost.** After a restart, a client that is reclaiming a file can take its usage above a limit.
 
-**Tests.** `core/closed_orphan_refuses_resend`.
+**Tests.** `core/closed_orphan_refuses_resend`. `RestartSafetyTest.AQuotaRefusesEveryWriteButAResend` has a resend without
+BEGIN_RESEND, which the first version missed.

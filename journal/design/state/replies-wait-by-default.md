@@ -16,6 +16,9 @@ An error can depend on files that the request does not name: the entries of a di
 name. So it waits for the whole log. The errors that are frequent in ordinary use, such as NOENT and EXIST, depend only on the
 named files, and wait for those. A conflict reports state that is not stored, and waits for nothing.
 
+The first version exempted only DELAY, GRACE, DENIED and LOCKED. The error of an overdue recall then waited for a stalled disk, against
+the bound on waits. A review found that, and `WaitBoundTest.TheErrorOfAnOverdueRecallDoesNotWaitForAStalledDisk` now covers it.
+
 The operations of locks, delegations and I/O are listed as exceptions, and keep their exact waits. An operation that is not listed
 waits. Like GETATTR, the default skips stable overwrites, which change neither the size nor the permissions.
 `UncommittedReadTest.LocksWaitForNoChangeOfTheFile` and the witness scenarios, in which no disk syncs, show that a handoff does

@@ -7,6 +7,7 @@
 #include "state/delegation/delegations.h"
 #include "state/linux_compat/kernel_client_guard.h"
 #include "state/model/store_waits.h"
+#include "state/session/client_record.h"
 #include "storage/write_tickets.h"
 
 namespace rangefs {
@@ -19,6 +20,17 @@ constexpr size_t kMaxExaminedExtentCount = 1024;
 WriteTimes merge_times(const FileMetadata& metadata, const WriteTimes& resent) {
   if (resent.change_time >= metadata.change_time) return resent;
   return {std::max(metadata.modify_time, resent.modify_time), metadata.change_time};
+}
+
+/// Empty unless the write is a resend. Without BEGIN_RESEND, that gets the current time.
+std::optional<WriteTimes> get_resend_times(const Compound& compound, const FileMetadata& metadata) {
+  if (compound.resend_times) return merge_times(metadata, *compound.resend_times);
+  Client& client = compound.get_client();
+  if (!client.is_resending_writes()) return std::nullopt;
+  const Timestamp now = compound.get_store().get_current_time();
+  const std::scoped_lock lock{client.mutex};
+  if (!is_reclaiming_file(client, metadata.file_id)) return std::nullopt;
+  return merge_times(metadata, {now, now});
 }
 
 /// The store is copy-on-write and so cannot reserve space. Fails if the holes would not fit now.
@@ -111,8 +123,7 @@ bool WriteMutation::is_stable_overwrite(ByteSpan part) const {
 }
 
 NfsResult<LogPosition> WriteMutation::store_part(Store& store, ByteSpan part) {
-  std::optional<WriteTimes> times;
-  if (compound_.resend_times) times = merge_times(request_.metadata, *compound_.resend_times);
+  const std::optional<WriteTimes> times = get_resend_times(compound_, request_.metadata);
   WriteTicket& ticket = compound_.progress.write_ticket;
   if (compound_.transfer.written_bytes > 0) {
     ticket = kContinuationWriteTicket;

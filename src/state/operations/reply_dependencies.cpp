@@ -47,10 +47,25 @@ bool has_exact_dependencies(Op op) {
   }
 }
 
-/// The status reports only other clients' state, which is not stored.
-bool is_conflict(Status status) {
-  return status == kSuspended || status == Status::kDelay || status == Status::kGrace ||
-         status == Status::kDenied || status == Status::kLocked;
+/// The status reports nothing that the log holds. That includes the error of an overdue recall,
+/// which must arrive while the disk is stalled too.
+bool is_independent_of_log(Status status) {
+  switch (status) {
+    case Status::kDelay:
+    case Status::kGrace:
+    case Status::kDenied:
+    case Status::kLocked:
+    case Status::kShareDenied:
+    case Status::kFileOpen:
+    case Status::kIo:
+    case Status::kBadStateid:
+    case Status::kOldStateid:
+    case Status::kOpenMode:
+    case Status::kNotSupp:
+      return true;
+    default:
+      return status == kSuspended;
+  }
 }
 
 /// The status depends only on the files that the operation names.
@@ -73,12 +88,13 @@ void require_durable_file(Compound& compound, FileId file_id) {
 
 void require_durable_inputs(Compound& compound, Op op, FileId file_id, FileType type,
                             Status status) {
-  if (is_conflict(status)) return;
+  // The repeated call that restores a lost entry would give it another filehandle.
+  if (type == FileType::kDirectory) require_durable_file(compound, file_id);
+  if (is_independent_of_log(status)) return;
   if (!depends_on_named_files(status)) {
     return compound.require_durable(compound.get_store().get_last_position());
   }
-  // The repeated call that restores a lost entry would give it another filehandle.
-  if (type == FileType::kDirectory || status != Status::kOk || !has_exact_dependencies(op)) {
+  if (type != FileType::kDirectory && (status != Status::kOk || !has_exact_dependencies(op))) {
     require_durable_file(compound, file_id);
   }
   if (op == Op::kLink || op == Op::kRename || op == Op::kCopy) {
