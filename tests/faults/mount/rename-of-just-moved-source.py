@@ -4,11 +4,13 @@
 A proxy withholds the reply to the source's lookup. The caller is a user in a private directory that
 the mount's own, squashed user may not search. The last case is a rename of a hard link to another
 name of its file, which succeeds and keeps both. With --control the other rename comes first.
+With --untraceable the caller is outside the mount's PID namespace.
 """
 
 import os
+import sys
 
-from harness import IS_CONTROL, Deployment, Worker, run_scenario
+from harness import IS_CONTROL, UNTRACEABLE_PREFIX, Deployment, Worker, run_scenario
 from reply_proxy import ReplyProxy
 
 USER_ID = 1000
@@ -36,7 +38,8 @@ def rename_moved_sources():
         deployment.kill_server()
         deployment.server_options.remove("--no-root-squash")
         deployment.start_server()
-        mount = deployment.start_mount("first", proxy.port)
+        prefix = UNTRACEABLE_PREFIX if "--untraceable" in sys.argv else ()
+        mount = deployment.start_mount("first", proxy.port, prefix=prefix)
         loser, winner = Worker(deployment), Worker(deployment)
         for worker, root in ((loser, mount), (winner, other)):
             worker.check_code(f"os.setgid({USER_ID}); os.setuid({USER_ID})")
