@@ -14,6 +14,7 @@
 
 #include "admin/health.h"
 #include "base/check.h"
+#include "base/thread_start.h"
 #include "base/time.h"
 #include "cli/spawn_process.h"
 #include "mount/mount_options.h"
@@ -181,8 +182,11 @@ tl::expected<std::unique_ptr<MountSupervisor>, std::string> MountSupervisor::sta
     return tl::make_unexpected(written.error());
   }
   std::unique_ptr<MountSupervisor> supervisor(new MountSupervisor(std::move(options)));
-  supervisor->thread_ = std::jthread(
+  supervisor->thread_ = try_start_thread(
       [self = supervisor.get()](const std::stop_token& token) { self->run_supervisor(token); });
+  if (!supervisor->thread_.joinable()) {
+    return tl::make_unexpected("cannot start the thread that supervises the mount");
+  }
   return supervisor;
 }
 

@@ -8,6 +8,7 @@
 
 #include "backup/backup_service.h"
 #include "backup/snapshot_service.h"
+#include "base/thread_start.h"
 #include "cli/group/replication_admin.h"
 #include "cluster/mount_hosts.h"
 #include "net/local_peer.h"
@@ -302,7 +303,7 @@ void ServerDaemon::trim_reclaim_bounds() {
   constexpr std::chrono::seconds kTrimTimeout{1};
   const std::lock_guard trim_lock(trim_mutex_);
   if (trim_task_.valid() && trim_task_.wait_for(Duration{}) != std::future_status::ready) return;
-  trim_task_ = std::async(std::launch::async, [this, kCommitTimeout] {
+  trim_task_ = try_start_task([this, kCommitTimeout] {
     const auto is_durable = std::make_shared<std::promise<void>>();
     const std::future<void> future = is_durable->get_future();
     {
@@ -312,7 +313,7 @@ void ServerDaemon::trim_reclaim_bounds() {
     }
     future.wait_for(kCommitTimeout);
   });
-  trim_task_.wait_for(kTrimTimeout);
+  if (trim_task_.valid()) trim_task_.wait_for(kTrimTimeout);
 }
 
 void ServerDaemon::stop_service() {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/scheduling.h"
+#include "base/thread_start.h"
 #include "replication/core/log_conflict.h"
 #include "replication/core/log_stream_receiver.h"
 #include "replication/transport/striped_stream.h"
@@ -76,8 +77,8 @@ NetResult<std::optional<LogPosition>> receive_log(const LogReceiver& receiver,
     RANGEFS_RETURN_IF_ERROR(batch);
     if (!connector.joinable()) {
       hello.stream_id = batch->stream_id;
-      connector =
-          std::jthread(open_further_channels, std::cref(receiver.network), hello, std::ref(stream));
+      connector = try_start_thread(open_further_channels, std::cref(receiver.network), hello,
+                                   std::ref(stream));
     }
     const auto position =
         append_batch(core, store, *batch, timeout, stop_token).map_error(convert_error);
@@ -153,12 +154,11 @@ NetResult<void> receive_snapshot(const LogReceiver& receiver, LogStreamReceiver&
 
 // A thread of its own, because the threads of a primary would inherit its time slice.
 IoResult<> LogReceiver::follow_primary(const Role& role, const std::stop_token& stop_token) const {
-  return std::async(std::launch::async,
-                    [&] {
-                      request_short_time_slice();  // Every commit waits for this thread.
-                      pthread_setname_np(pthread_self(), "log-receive");
-                      return receive_streams(role, stop_token);
-                    })
+  return start_or_defer_task([&] {
+           request_short_time_slice();  // Every commit waits for this thread.
+           pthread_setname_np(pthread_self(), "log-receive");
+           return receive_streams(role, stop_token);
+         })
       .get();
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/periodic_thread.h"
 #include "base/scheduling.h"
+#include "base/thread_start.h"
 
 namespace rangefs {
 namespace {
@@ -190,7 +191,8 @@ NetResult<void> LogSender::send_log(Subscriber& subscriber, LogStreamSender& cor
   request_short_time_slice();  // Every commit waits for this thread, and for the one that it
                                // starts.
   pthread_setname_np(pthread_self(), "log-send");
-  const std::jthread receiver([&] { receive_acknowledgements(subscriber); });
+  const std::jthread receiver = try_start_thread([&] { receive_acknowledgements(subscriber); });
+  if (!receiver.joinable()) return make_net_error(EAGAIN, "cannot start a thread");
   const std::stop_token stop_token = subscriber.stop_source.get_token();
   NetResult<void> result;
   while (result) {

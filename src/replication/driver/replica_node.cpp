@@ -188,7 +188,7 @@ void ReplicaNode::serve_standby(const std::shared_ptr<Channel>& channel, const H
   if (sender) sender->serve_standby(channel, hello);
 }
 
-void ReplicaNode::run_roles(const std::stop_token& stop_token) {
+void ReplicaNode::run_roles(const std::stop_token& stop_token) try {
   const LogReceiver receiver{name_, config_.timing, *network_, *coordinator_, *disk_};
   while (!stop_token.stop_requested()) {
     std::pair<Role, std::stop_source> current = coordinator_->get_role();
@@ -211,6 +211,9 @@ void ReplicaNode::run_roles(const std::stop_token& stop_token) {
     }
     if (!result) return hooks_.on_failure(result.error().message);
   }
+} catch (const std::system_error& error) {
+  // No role works without its threads or its store's. Another member takes over.
+  hooks_.on_failure(fmt::format("cannot start a thread: {}", error.what()));
 }
 
 // GroupMember sees only the log. If the block pool stalls, writes wait before they reach that.

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include "base/thread_start.h"
 #include "net/socket.h"
 
 namespace rangefs {
@@ -49,16 +50,14 @@ PeerNetwork::~PeerNetwork() {
   shutdown(listener_.get(), SHUT_RDWR);
   accept_thread_.join();
   for (auto& [name, outbox] : outboxes_) outbox.thread.request_stop();
-  for (auto& [name, outbox] : outboxes_) outbox.thread.join();
+  for (auto& [name, outbox] : outboxes_) {
+    if (outbox.thread.joinable()) outbox.thread.join();
+  }
 }
 
 void PeerNetwork::add_outbox(const std::string& name, const Endpoint& address) {
   const std::lock_guard lock(mutex_);
-  Outbox& outbox = outboxes_[name];
-  outbox.address = address;
-  if (outbox.thread.joinable()) return;
-  outbox.thread =
-      std::jthread([this, name](const std::stop_token& token) { send_heartbeats(token, name); });
+  outboxes_[name].address = address;
 }
 
 void PeerNetwork::post_heartbeat(Heartbeat heartbeat) {
@@ -66,6 +65,12 @@ void PeerNetwork::post_heartbeat(Heartbeat heartbeat) {
   const std::lock_guard lock(mutex_);
   const auto outbox = outboxes_.find(heartbeat.recipient);
   if (outbox == outboxes_.end()) return;
+  // If it cannot start, the next heartbeat tries again.
+  if (std::jthread& thread = outbox->second.thread; !thread.joinable()) {
+    thread = try_start_thread([this, name = outbox->first](const std::stop_token& token) {
+      send_heartbeats(token, name);
+    });
+  }
   outbox->second.heartbeat = std::move(heartbeat);
   outbox->second.condition.notify_one();
 }
@@ -151,7 +156,7 @@ void PeerNetwork::accept_connections(const std::stop_token& stop_token) {
     }
     Connection& connection = connections.emplace_back();
     connection.channel = std::make_shared<Channel>(std::move(accepted->socket));
-    connection.thread = std::jthread([this, &connection, address = accepted->peer_address] {
+    connection.thread = try_start_thread([this, &connection, address = accepted->peer_address] {
       const NetResult<void> result = serve_connection(connection);
       if (!result && result.error().error_number == EPROTO) {
         rejection_warning_.log_warning(fmt::format("rejected a replication connection from {}: {}",
@@ -161,6 +166,7 @@ void PeerNetwork::accept_connections(const std::stop_token& stop_token) {
       connection.channel->shut_down();
       connection.is_finished = true;
     });
+    if (!connection.thread.joinable()) connections.pop_back();
   }
   for (Connection& connection : connections) connection.channel->shut_down();
 }
