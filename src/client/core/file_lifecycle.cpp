@@ -107,6 +107,25 @@ bool must_commit_for_close(CoreState& core, FileState& file) {
          get_write_fence(core).has_guarded_mutation({&core, file.shared_from_this()});
 }
 
+/// Adds `increment` to the counts of readers and writers that `open` is part of.
+void count_open(FileState& file, const OpenInstance& open, int increment) {
+  auto opener = std::ranges::find_if(file.openers, [&](const FileState::Opener& other) {
+    return other.credentials == open.credentials ||
+           (other.credentials && open.credentials &&
+            other.credentials->body == open.credentials->body);
+  });
+  if (opener == file.openers.end()) opener = file.openers.insert(opener, {open.credentials});
+  if ((open.share_access & nfs::kShareRead) != 0) {
+    file.reader_count += increment;
+    opener->reader_count += increment;
+  }
+  if ((open.share_access & nfs::kShareWrite) != 0) {
+    file.writer_count += increment;
+    opener->writer_count += increment;
+  }
+  if (opener->reader_count + opener->writer_count == 0) file.openers.erase(opener);
+}
+
 /// Counts a close. Returns true if it is one of many, and need not wait for the server.
 bool extend_close_run(CoreState& core) {
   constexpr size_t kMinRunLength = 3;
@@ -213,8 +232,7 @@ void advance_file(CoreState& core, FileState& file) {
 
 void add_open(CoreState& core, const OpenReference& open, bool is_new_file) {
   FileState& file = *open->file;
-  if ((open->share_access & nfs::kShareRead) != 0) ++file.reader_count;
-  if ((open->share_access & nfs::kShareWrite) != 0) ++file.writer_count;
+  count_open(file, *open, 1);
   if (file.open_count++ > 0 || is_new_file) return;
   // The state lives on for this open, so no CLOSE will end the locks of the closed Files.
   const std::vector<uint64_t> owner_ids = list_lock_owners(file);
@@ -237,8 +255,7 @@ void close_open(CoreState& core, const OpenReference& open, Callback<void> callb
   if (file.holds_fence && !core.final_error) get_write_fence(core).remove_holder();
   if (!usable) return callback(usable);
   --file.open_count;
-  if ((open->share_access & nfs::kShareRead) != 0) --file.reader_count;
-  if ((open->share_access & nfs::kShareWrite) != 0) --file.writer_count;
+  count_open(file, *open, -1);
   if (file.locks.has_locks()) {
     core.last_release_time = core.now;
     if (file.open_count == 0) file.last_release_time = core.now;

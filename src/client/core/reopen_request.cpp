@@ -12,11 +12,14 @@ namespace {
 
 /// A restored store refuses opens for writing during its grace period, but serves reads. The file
 /// is then opened for reading first, which the later OPEN widens.
+///
+/// No one caller need be permitted all of the access. So the callers that have the file open are
+/// tried in turn, each for its own access, first until one has got read access.
 class ReopenRequest final : public Request {
  public:
   ReopenRequest(CoreState& core, FileState& file)
       : core_(core), file_(file.shared_from_this()), pin_(core, file_) {
-    credentials = file.credentials;
+    list_attempts();
     ++file.reopen_count;
   }
 
@@ -27,7 +30,7 @@ class ReopenRequest final : public Request {
       return false;
     }
     const std::string owner_name = format_open_owner(file_->serial);
-    const uint32_t access = is_opening_for_reading_ ? nfs::kShareRead : file_->share_access;
+    const uint32_t access = is_opening_for_reading_ ? nfs::kShareRead : attempts_.back().access;
     builder.add_operations(nfs::PutFhArgs{file_->handle},
                            nfs::OpenArgs{.share_access = access | nfs::kWantNoDelegation,
                                          .owner = {core_.session.get_client_id(), owner_name},
@@ -41,11 +44,21 @@ class ReopenRequest final : public Request {
     reply.take_result(result);
     if (std::exchange(is_opening_for_reading_, false)) return handle_read_open(reply, result);
     if (reply.get_status() != nfs::Status::kOk) {
+      if (reply.get_status() == nfs::Status::kAccess && attempts_.size() > 1) {
+        attempts_.pop_back();
+        credentials = attempts_.back().credentials;
+        return core_.session.retry_later(shared_from_this());
+      }
       is_opening_for_reading_ = reply.get_status() == nfs::Status::kGrace &&
                                 !is_read_open_decided_ &&
                                 (file_->share_access & nfs::kShareWrite) != 0;
       if (is_transient(reply.get_status())) return core_.session.retry_later(shared_from_this());
       return handle_failure(convert_status(reply.get_status()));
+    }
+    granted_access_ |= attempts_.back().access;
+    if ((file_->share_access & ~granted_access_) != 0 && granted_access_ == nfs::kShareRead) {
+      list_attempts();
+      return handle_read_open(reply, result);
     }
     file_->open_stateid = make_unversioned(result.stateid);
     file_->open_epoch = epoch_;
@@ -66,6 +79,26 @@ class ReopenRequest final : public Request {
   }
 
  private:
+  struct Attempt {
+    EncodedCredentials credentials;
+    uint32_t access = 0;
+  };
+
+  void list_attempts() {
+    const uint32_t missing_access = file_->share_access & ~granted_access_;
+    const uint32_t required_access =
+        (missing_access & nfs::kShareRead) != 0 ? nfs::kShareRead : nfs::kShareWrite;
+    attempts_.clear();
+    for (const FileState::Opener& opener : file_->openers) {
+      const uint32_t access = missing_access & ((opener.reader_count > 0 ? nfs::kShareRead : 0) |
+                                                (opener.writer_count > 0 ? nfs::kShareWrite : 0));
+      if ((access & required_access) != 0) attempts_.push_back({opener.credentials, access});
+    }
+    // Only the pending calls of a closed open need that access.
+    if (attempts_.empty()) attempts_.push_back({file_->credentials, missing_access});
+    credentials = attempts_.back().credentials;
+  }
+
   void handle_read_open(const Reply& reply, const nfs::OpenResult& result) {
     is_read_open_decided_ = !is_transient(reply.get_status());
     if (reply.get_status() == nfs::Status::kOk) {
@@ -89,6 +122,8 @@ class ReopenRequest final : public Request {
   FileReference file_;
   FilePin pin_;
   uint64_t epoch_ = core_.session.get_epoch();
+  std::vector<Attempt> attempts_;  // The last one is the current one.
+  uint32_t granted_access_ = 0;
   bool is_opening_for_reading_ = false;  // In the next attempt, or the one in flight.
   bool is_read_open_decided_ = false;
 };

@@ -129,6 +129,13 @@ struct FileState : std::enable_shared_from_this<FileState> {
   size_t open_count = 0;
   size_t reader_count = 0;  ///< Of those opens.
   size_t writer_count = 0;
+  /// The same counts for each caller that has an open.
+  struct Opener {
+    EncodedCredentials credentials;
+    size_t reader_count = 0;
+    size_t writer_count = 0;
+  };
+  std::vector<Opener> openers;
   TimePoint last_release_time = TimePoint::min();  ///< As in CoreState.
   bool holds_fence = false;                        ///< Its opens are holders of the WriteFence.
   size_t pending_request_count = 0;  ///< Requests other than lock operations that need the open.

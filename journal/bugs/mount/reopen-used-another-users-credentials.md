@@ -1,0 +1,13 @@
+# A revoked mount reopened a file as another user (62.24)
+
+**Found by:** A model tester. The remaining user's descriptor gave `EIO`, although a new open worked.
+
+**Cause:** One OPEN asked for the union of all accesses, with the credentials of whoever had widened it last.
+
+**Fix:** A file counts its opens by caller. The reopen tries those callers in turn, each for its own access: first for reading, and then for writing.
+
+**Limit:** If a user who still has the file open for writing has lost that permission, and no other writer has it open, all descriptors of the file fail.
+
+**Cost:** One allocation for each open file.
+
+**Test:** `mount/reopen_uses_another_users_credentials`, also with `--write-only`.
