@@ -17,6 +17,22 @@ std::vector<PendingParent> replace_pending_parents(
   return previous;
 }
 
+std::vector<uint64_t> remove_oversized_parents(VolumeMap& map) {
+  const auto is_growth = [&](const PendingParent& parent) {
+    const auto current = map.parents.find(parent.path);
+    return parent.confirmed_groups.empty() &&
+           parent.security.acl.get_entries().size() >
+               (current == map.parents.end() ? 0 : current->second.acl.get_entries().size());
+  };
+  std::vector<uint64_t> ids;
+  if (std::ranges::none_of(map.pending_parents, is_growth) || map.has_room()) return ids;
+  std::erase_if(map.pending_parents, [&](const PendingParent& parent) {
+    if (is_growth(parent)) ids.push_back(parent.id);
+    return is_growth(parent);
+  });
+  return ids;
+}
+
 void confirm_pending_parents(VolumeMap& map, const VolumeMap& applied_map,
                              const std::string& group) {
   for (PendingParent& parent : map.pending_parents) {

@@ -28,4 +28,8 @@ VolumeParents list_enforced_parents(const VolumeMap& map);
 /// the group's active volumes. Only a map in which a volume is active is sure to have its parents.
 std::set<std::string> list_withheld_paths(const VolumeMap& map, const std::string& group);
 
+/// Unless `map.has_room()`, removes the unconfirmed pending parents that would add ACL entries, and
+/// returns their IDs.
+std::vector<uint64_t> remove_oversized_parents(VolumeMap& map);
+
 }  // namespace rangefs

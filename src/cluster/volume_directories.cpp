@@ -4,7 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "net/address.h"
+#include "state/authorization/authorizer.h"
 #include "state/model/result.h"
+#include "storage/schema/tables.h"
 
 namespace rangefs {
 namespace {
@@ -18,6 +20,10 @@ std::string format_server(const Endpoint& endpoint) {
   return fmt::format("{}.{}.{}", endpoint.host, endpoint.port >> 8, endpoint.port & 0xff);
 }
 
+bool has_quota(const Store& store, FileId directory_id) {
+  return store.find_row<TreeQuotaRow>({directory_id}).has_value();
+}
+
 /// Empties `directory_id` if it holds only what failed additions of volumes have left: empty volume
 /// roots and their parents.
 void remove_unused_volume_roots(Store& store, FileId directory_id) {
@@ -26,7 +32,10 @@ void remove_unused_volume_roots(Store& store, FileId directory_id) {
   std::vector<std::pair<FileId, std::string>> links;
   for (size_t index = 0; index < pending_ids.size(); ++index) {
     const auto file = store.get_metadata(pending_ids[index]);
-    if (!file || file->type != FileType::kDirectory || is_referral(*file)) return;
+    if (!file || file->type != FileType::kDirectory || is_referral(*file) ||
+        has_quota(store, file->file_id)) {
+      return;
+    }
     const auto entries = store.list_directory(file->file_id, 0, kMaxEntryCount);
     if (!entries || entries->empty() != (file->volume_id != 0) ||
         links.size() + entries->size() >= kMaxEntryCount) {
@@ -42,8 +51,10 @@ void remove_unused_volume_roots(Store& store, FileId directory_id) {
   }
 }
 
+/// Fails with kQuotaExceeded instead of ending a directory's quota.
 StoreResult<FileId> find_or_create_directory(Store& store, FileId parent_id,
-                                             const std::string& name, const NewFile& directory) {
+                                             const std::string& name, const NewFile& directory,
+                                             FileId unused_root_id) {
   const auto existing = store.lookup_name(parent_id, name).and_then([&](FileId file_id) {
     return store.get_metadata(file_id);
   });
@@ -52,11 +63,17 @@ StoreResult<FileId> find_or_create_directory(Store& store, FileId parent_id,
       return tl::make_unexpected(StoreError::kNotDirectory);
     }
     if (existing->volume_id == directory.volume_id.value_or(0)) return existing->file_id;
+    // The root of a volume is adopted, so that a lost map can be entered again.
+    const bool is_volume_root = existing->volume_id != 0 && !is_referral(*existing) &&
+                                directory.volume_id &&
+                                (*directory.volume_id & kReferralVolumeFlag) == 0;
+    const bool is_limited = has_quota(store, existing->file_id);
+    if (is_volume_root && (existing->file_id != unused_root_id || is_limited)) {
+      return existing->file_id;
+    }
+    if (is_limited) return tl::make_unexpected(StoreError::kQuotaExceeded);
     if (directory.volume_id) remove_unused_volume_roots(store, existing->file_id);
     const auto removed = store.remove_entry(parent_id, name);
-    // The root of a volume with data is adopted, so that a lost map can be entered again.
-    const bool is_volume_root = existing->volume_id != 0 && directory.volume_id &&
-                                (*directory.volume_id & kReferralVolumeFlag) == 0;
     if (!removed && removed.error() == StoreError::kNotEmpty && is_volume_root) {
       return existing->file_id;
     }
@@ -70,7 +87,7 @@ StoreResult<FileId> find_or_create_directory(Store& store, FileId parent_id,
 }  // namespace
 
 ClusterResult<> create_volume_directory(Store& store, const VolumeEntry& volume,
-                                        uint32_t stored_volume_id) {
+                                        uint32_t stored_volume_id, FileId unused_root_id) {
   const NewFile parent{
       .type = FileType::kDirectory, .metadata = {.mode = 0755}, .ignores_quotas = true};
   const NewFile root{.type = FileType::kDirectory,
@@ -81,17 +98,37 @@ ClusterResult<> create_volume_directory(Store& store, const VolumeEntry& volume,
   std::string path;
   for (const std::string& name : split_volume_path(volume.path)) {
     path += "/" + name;
-    const auto child_id =
-        find_or_create_directory(store, directory_id, name, path == volume.path ? root : parent);
+    const auto child_id = find_or_create_directory(
+        store, directory_id, name, path == volume.path ? root : parent, unused_root_id);
     if (child_id) {
       directory_id = *child_id;
     } else if (child_id.error() == StoreError::kNotEmpty ||
                child_id.error() == StoreError::kNotDirectory) {
       return tl::make_unexpected(fmt::format("\"{}\" exists and is not an empty directory", path));
+    } else if (child_id.error() == StoreError::kQuotaExceeded) {
+      return tl::make_unexpected(fmt::format(
+          "\"{}\" has a quota, which would end; remove it, and set it on the new volume", path));
     } else {
       return tl::make_unexpected(fmt::format("creating \"{}\" failed with {}", path,
                                              nfs::format_status(convert_error(child_id.error()))));
     }
+  }
+  return {};
+}
+
+ClusterResult<> check_own_parents(const Store& store, const std::string& path) {
+  if (const auto root = lookup_volume_path(store, path); root && root->volume_id != 0) return {};
+  std::string parent_path = "/";
+  for (const std::string& name : split_volume_path(path)) {
+    const auto parent = lookup_volume_path(store, parent_path);
+    if (!parent || parent->type != FileType::kDirectory || parent->volume_id != 0) break;
+    if (parent->uid != 0 || !is_searchable_by_all(get_security(*parent))) {
+      return tl::make_unexpected(
+          fmt::format("its own directory \"{}\" must belong to root and be searchable by all; "
+                      "connect to that group directly, and change or remove the directory",
+                      parent_path));
+    }
+    parent_path += name + "/";
   }
   return {};
 }
@@ -117,7 +154,8 @@ ClusterResult<> restore_referral(Store& store, const VolumeEntry& volume) {
       continue;
     }
     if (const auto entries = store.list_directory(file->file_id, 0, 1);
-        entries && entries->empty() && file->type == FileType::kDirectory) {
+        entries && entries->empty() && file->type == FileType::kDirectory &&
+        !has_quota(store, file->file_id)) {
       break;
     }
     const std::string new_name = fmt::format("{}.displaced-{}", name, file->file_id);
@@ -139,7 +177,8 @@ std::map<std::string, FileSecurity> list_private_parents(const Store& store, con
     for (const std::string& name : split_volume_path(volume_path)) {
       const auto directory = store.get_metadata(directory_id);
       if (!directory || directory->type != FileType::kDirectory) break;
-      if (const FileSecurity security = get_security(*directory); !is_searchable_by_all(security)) {
+      if (const FileSecurity security = get_security(*directory);
+          !Authorizer::is_public(security)) {
         parents[path.empty() ? "/" : path] = security;
       }
       path += "/" + name;

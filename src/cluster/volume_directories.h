@@ -6,10 +6,15 @@
 namespace rangefs {
 
 /// Creates the directory at `volume.path` with ID `stored_volume_id`, and its missing parents.
-/// Replaces an empty directory, and keeps an existing volume root with data. Fails if the path
-/// holds anything else. The result is durable with the store's last position.
+/// Replaces an empty directory without a quota. Keeps an existing volume root, also an empty one,
+/// unless it is `unused_root_id`. Fails if the path holds anything else. The result is durable with
+/// the store's last position.
 ClusterResult<> create_volume_directory(Store& store, const VolumeEntry& volume,
-                                        uint32_t stored_volume_id);
+                                        uint32_t stored_volume_id, FileId unused_root_id = 0);
+
+/// For a group other than the root group, whose directories above a volume add to the root group's
+/// permissions. Fails if a user could deny access to the new volume at `path` through one of them.
+ClusterResult<> check_own_parents(const Store& store, const std::string& path);
 
 /// The metadata of the file at the normalized `path`.
 StoreResult<FileMetadata> lookup_volume_path(const Store& store, const std::string& path);

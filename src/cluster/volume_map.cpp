@@ -5,6 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/snapshot_directory.h"
+#include "cluster/compressed_text.h"
 #include "state/model/filehandles.h"
 
 namespace rangefs {
@@ -41,6 +43,27 @@ namespace {
 
 constexpr std::chrono::seconds kEtcdTimeout{2};
 constexpr size_t kMaxPathSize = 1024;
+/// Its "map" is the result of `compress_text` for "map_size" bytes of JSON.
+constexpr int kCompressedVersion = 2;
+/// Every member parses the map twice a second.
+constexpr size_t kMaxTextSize = 8 << 20;
+
+std::string format_map(const VolumeMap& map) {
+  nlohmann::json json = map;
+  json["version"] = VolumeMap::kFormatVersion;
+  return json.dump();
+}
+
+/// Release 0.5.0 reads no compressed map, so only one that it could not replace either is.
+ClusterResult<std::string> encode_map(const VolumeMap& map) {
+  std::string text = format_map(map);
+  if (text.size() <= kMaxEtcdValueSize) return text;
+  return compress_text(text).map([&](const std::string& compressed) {
+    return nlohmann::json{
+        {"version", kCompressedVersion}, {"map", compressed}, {"map_size", text.size()}}
+        .dump();
+  });
+}
 
 bool is_inside(const std::string& path, const std::string& directory) {
   return path.starts_with(directory + "/");
@@ -61,6 +84,13 @@ const VolumeEntry* VolumeMap::find_volume(const std::string& path) const {
 bool VolumeMap::has_active_volume(const std::string& path) const {
   const VolumeEntry* volume = find_volume(path);
   return volume != nullptr && volume->state == VolumeState::kActive;
+}
+
+bool VolumeMap::has_room() const {
+  const std::string text = format_map(*this);
+  if (text.size() > kMaxTextSize) return false;
+  const auto compressed = compress_text(text);
+  return compressed && compressed->size() <= kMaxEtcdValueSize / 2;
 }
 
 ClusterResult<> VolumeMap::check_lost_volumes(const VolumeEntry& volume) const {
@@ -113,6 +143,10 @@ ClusterResult<> VolumeMap::add_volume(VolumeEntry volume) {
     return tl::make_unexpected(
         fmt::format("the namespace already has the maximum of {} volumes", kMaxVolumeCount));
   }
+  if (!has_room()) {
+    return tl::make_unexpected(
+        "the volume map is too large for etcd; shorten the ACLs of the directories above volumes");
+  }
   volume.id = ++last_volume_id;
   const auto position =
       std::partition_point(volumes.begin(), volumes.end(),
@@ -136,7 +170,7 @@ ClusterResult<std::string> normalize_volume_path(std::string_view path) {
         fmt::format("the path of a volume must be UTF-8 of at most {} bytes", kMaxPathSize));
   }
   for (const std::string& name : names) {
-    if (check_name(name) != Status::kOk) {
+    if (check_name(name) != Status::kOk || name == kSnapshotDirectoryName) {
       return tl::make_unexpected(
           fmt::format("path \"{}\" contains the invalid name \"{}\"", path, name));
     }
@@ -153,6 +187,10 @@ ClusterResult<VolumeMap> VolumeMapClient::decode_map(const EtcdClient::Entry& en
   if (!entry) return VolumeMap{};
   try {
     auto json = nlohmann::json::parse(entry->value);
+    if (json.at("version") == kCompressedVersion) {
+      json =
+          nlohmann::json::parse(decompress_text(json.at("map"), json.at("map_size")).value_or(""));
+    }
     json.emplace("parents", nlohmann::json::object());         // Absent before version 0.4.0.
     json.emplace("pending_parents", nlohmann::json::array());  // Absent before version 0.5.0.
     json.emplace("lost_volumes", nlohmann::json::object());    // Likewise.
@@ -188,11 +226,10 @@ ClusterResult<VolumeMap> VolumeMapClient::update_map(
     VolumeMap map = *previous;
     if (const auto result = change(map); !result) return tl::make_unexpected(result.error());
     if (map == *previous) return map;
-    nlohmann::json json = map;
-    json["version"] = VolumeMap::kFormatVersion;
-    const std::string desired = json.dump();
-    entry = etcd_.compare_and_swap(key_, *entry, desired);
-    if (entry && *entry && (*entry)->value == desired) return map;
+    const auto desired = encode_map(map);
+    if (!desired) return tl::make_unexpected(desired.error());
+    entry = etcd_.compare_and_swap(key_, *entry, *desired);
+    if (entry && *entry && (*entry)->value == *desired) return map;
   }
   return tl::make_unexpected(entry.error());
 }

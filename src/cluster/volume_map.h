@@ -76,7 +76,7 @@ struct VolumeMap {
   uint32_t last_volume_id = 0;
   std::map<std::string, GroupEntry> groups;
   std::vector<VolumeEntry> volumes;  ///< In the order of their paths.
-  /// By path: the root group's directories above a volume that not everyone may search.
+  /// By path: the root group's directories above a volume that not everyone may search and list.
   std::map<std::string, FileSecurity> parents;
   std::vector<PendingParent> pending_parents;
   std::map<std::string, LostVolume> lost_volumes;  ///< By path.
@@ -85,6 +85,8 @@ struct VolumeMap {
   /// Null if there is none.
   [[nodiscard]] const VolumeEntry* find_volume(const std::string& path) const;
   [[nodiscard]] bool has_active_volume(const std::string& path) const;
+  /// Whether the map may grow. The rest of etcd's limit is for changes that must not fail.
+  [[nodiscard]] bool has_room() const;
   /// Fails if `volume` would hide the files of a lost volume.
   [[nodiscard]] ClusterResult<> check_lost_volumes(const VolumeEntry& volume) const;
   /// Normalizes `volume.path` and assigns the ID. Does nothing if the same group already has that

@@ -33,6 +33,14 @@ void VolumeRootFinder::continue_walk() {
   }
 }
 
+bool VolumeRootFinder::has_other_root(uint32_t volume_id, const std::string& path) const {
+  return std::ranges::any_of(root_ids_, [&](FileId root_id) {
+    const auto root = store_.get_metadata(root_id);
+    return root && root->volume_id == volume_id &&
+           std::ranges::count(store_.list_paths(root_id), path) == 0;
+  });
+}
+
 std::vector<std::string> VolumeRootFinder::list_lost_volumes(const VolumeMap& map) const {
   std::vector<std::string> lost_paths;
   for (const FileId root_id : root_ids_) {

@@ -17,6 +17,9 @@ class VolumeRootFinder {
 
   /// Reads a bounded number of directory entries. Does nothing once the walk has ended.
   void continue_walk();
+  [[nodiscard]] bool is_complete() const { return cursors_.empty(); }
+  /// Whether a root that is not at `path` has this stored ID.
+  [[nodiscard]] bool has_other_root(uint32_t volume_id, const std::string& path) const;
   /// For a root that may have been created after the walk.
   void add_root(FileId directory_id) { root_ids_.insert(directory_id); }
   /// The paths of the referrals, and of the roots with entries, that are no volume of `map`.

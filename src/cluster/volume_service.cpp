@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/parent_history.h"
 #include "cluster/pending_parents.h"
 #include "cluster/volume_directories.h"
 #include "replication/membership/member_record.h"
@@ -31,13 +32,14 @@ VolumeService::VolumeService(VolumeServiceOptions options)
       fences_(options_.group, options_.has_lease),
       thread_(std::bind_front(&VolumeService::run_updates, this)) {}
 
-void VolumeService::attach_server(NfsServer& server, Store& store) {
+void VolumeService::attach_server(NfsServer& server, LogStore& store) {
   const std::scoped_lock lock{mutex_};
   server_ = &server;
   store_ = &store;
   root_finder_.emplace(store);
   fences_.attach_server(server, store);
   pending_volume_ids_.clear();
+  unused_root_ids_.clear();
   ++attachment_count_;
   is_map_current_ = false;
   apply_map();
@@ -150,6 +152,10 @@ void VolumeService::update_parents(VolumeMap& map) {
   const auto removed_parents = replace_pending_parents(map, server_->list_parent_restrictions());
   map.parents = list_private_parents(*store_, map);
   for (auto& [path, lost] : map.lost_volumes) lost.has_parents = true;
+  for (const uint64_t id : remove_oversized_parents(map)) {
+    spdlog::warn("an ACL above a volume was refused, because the volume map is too large for etcd");
+    server_->refuse_parent_restriction(id);
+  }
   for (const PendingParent& parent : map.pending_parents) {
     if (!parent.confirmed_groups.empty() &&
         list_unconfirmed_groups(map, parent, root_group).empty()) {
@@ -169,7 +175,7 @@ void VolumeService::update_parents(VolumeMap& map) {
 
 /// Takes this group's step of a volume's creation. The state advances only after the directory is
 /// durable, so a new primary either has the directory or repeats the step.
-void VolumeService::advance_volume(const VolumeMap& map, VolumeEntry& volume) {
+void VolumeService::advance_volume(VolumeMap& map, VolumeEntry& volume) {
   const bool creates_root =
       volume.state == VolumeState::kCreating && volume.group == options_.group.name;
   const bool creates_referral = volume.state == VolumeState::kLinking && is_root_group();
@@ -182,21 +188,36 @@ void VolumeService::advance_volume(const VolumeMap& map, VolumeEntry& volume) {
   // restriction of their parents wait.
   const VolumeEntry* applied = map_ ? map_->find_volume(volume.path) : nullptr;
   const bool is_applied = applied != nullptr && applied->state == volume.state;
-  if (creates_root && !is_applied) return;
+  if (creates_root && (!is_applied || !root_finder_->is_complete())) return;
+  // After the loss of the map, the store's roots keep IDs that the map assigns again.
+  while (creates_root && root_finder_->has_other_root(volume.id, volume.path)) {
+    volume.id = ++map.last_volume_id;
+  }
 
   const uint32_t stored_id = volume.id | (creates_referral ? kReferralVolumeFlag : 0);
   if (pending_volume_ids_[volume.path] != stored_id) {
-    const auto result = map.check_lost_volumes(volume).and_then(
-        [&] { return create_volume_directory(*store_, volume, stored_id); });
+    if (map.lost_volumes.contains(volume.path)) unused_root_ids_.erase(volume.path);
+    const auto previous = lookup_volume_path(*store_, volume.path);
+    auto result = map.check_lost_volumes(volume);
+    if (result && !is_root_group()) result = check_own_parents(*store_, volume.path);
+    if (result) {
+      result = create_volume_directory(*store_, volume, stored_id, unused_root_ids_[volume.path]);
+    }
     if (!result) {
       volume.state = VolumeState::kFailed;
       volume.error = fmt::format("on group \"{}\": {}", options_.group.name, result.error());
       return;
     }
+    if (const auto root = lookup_volume_path(*store_, volume.path); root && creates_root) {
+      root_finder_->add_root(root->file_id);
+      if (!previous || previous->file_id != root->file_id) {
+        unused_root_ids_[volume.path] = root->file_id;
+      }
+    }
     pending_volume_ids_[volume.path] = stored_id;
     record_directory_change();
   }
-  // The root of a volume with data is adopted as it is.
+  // An existing root is adopted as it is.
   if (const auto root = lookup_volume_path(*store_, volume.path); root && creates_root) {
     std::tie(volume.uid, volume.gid, volume.mode) = std::tie(root->uid, root->gid, root->mode);
   }
@@ -216,6 +237,7 @@ void VolumeService::record_directory_change() {
 void VolumeService::check_active_volume(VolumeEntry& volume) {
   const bool is_local = volume.group == options_.group.name;
   if (volume.state != VolumeState::kActive || (!is_local && !is_root_group())) return;
+  unused_root_ids_.erase(volume.path);
   const auto directory = lookup_volume_path(*store_, volume.path);
   if (directory && directory->volume_id != 0) root_finder_->add_root(directory->file_id);
   ClusterResult<> result;
@@ -258,12 +280,15 @@ void VolumeService::apply_map() {
   creation_position_ = std::max(creation_position_, fences_.apply_map(*map_));
   std::vector<std::vector<std::string>> lost_remote_paths;
   std::set<std::string> withheld_paths = list_withheld_paths(*map_, options_.group.name);
+  bool are_parents_complete = true;
   for (const auto& [path, group] : find_lost_volumes(*map_)) {
     if (group == options_.group.name) {
       local_paths.push_back(split_volume_path(path));
       const auto lost = map_->lost_volumes.find(path);
-      if (lost == map_->lost_volumes.end() || !lost->second.has_parents)
+      if (lost == map_->lost_volumes.end() || !lost->second.has_parents) {
         withheld_paths.insert(path);
+        are_parents_complete = false;
+      }
     } else if (is_root_group()) {
       lost_remote_paths.push_back(split_volume_path(path));
     }
@@ -275,8 +300,12 @@ void VolumeService::apply_map() {
     // A path is withheld before its parents are dropped, and until they are set.
     withheld_paths_.insert(withheld_paths.begin(), withheld_paths.end());
     server_->set_withheld_paths(std::exchange(withheld_paths_, withheld_paths));
-    server_->set_volume_parents(is_map_current_ ? std::optional{list_enforced_parents(*map_)}
-                                                : std::nullopt);
+    std::optional<VolumeParents> parents;
+    if (is_map_current_) {
+      parents = list_enforced_parents(*map_);
+      server_->set_parent_history(update_parent_history(*store_, *parents, are_parents_complete));
+    }
+    server_->set_volume_parents(parents);
     server_->set_withheld_paths(std::move(withheld_paths));
     server_->set_abandoned_volumes(find_abandoned_volumes(*store_, *map_, options_.group.name));
   }

@@ -11,6 +11,7 @@
 #include "cluster/volume_root_finder.h"
 #include "replication/transport/group_config.h"
 #include "state/nfs_server.h"
+#include "storage/log_store.h"
 
 namespace rangefs {
 
@@ -37,7 +38,7 @@ class VolumeService {
 
   /// `server` and `store` must stay valid until `detach_server` returns. Neither call waits for
   /// etcd.
-  void attach_server(NfsServer& server, Store& store);
+  void attach_server(NfsServer& server, LogStore& store);
   void detach_server();
   /// False until the attached server has the volumes of the map. It must not serve before: a
   /// restored store may have another directory at the path of a volume.
@@ -53,7 +54,7 @@ class VolumeService {
   ClusterResult<> update_entries(VolumeMap& map);
   /// By path: the groups of the volumes that this store knows, and that are not active in `map`.
   std::map<std::string, std::string> find_lost_volumes(const VolumeMap& map);
-  void advance_volume(const VolumeMap& map, VolumeEntry& volume);
+  void advance_volume(VolumeMap& map, VolumeEntry& volume);
   void check_active_volume(VolumeEntry& volume);
   void record_directory_change();
   void update_parents(VolumeMap& map);
@@ -71,7 +72,7 @@ class VolumeService {
 
   std::mutex mutex_;
   NfsServer* server_ = nullptr;
-  Store* store_ = nullptr;
+  LogStore* store_ = nullptr;
   std::optional<VolumeRootFinder> root_finder_;  ///< Of `store_`.
   TimePoint visibility_time_;  // From then on, every client sees the directories created so far.
   std::optional<VolumeMap> map_;
@@ -85,6 +86,8 @@ class VolumeService {
   LogPosition creation_position_{};
   /// By path: the stored volume IDs of the directories that wait for that position.
   std::map<std::string, uint32_t> pending_volume_ids_;
+  /// By path: the roots that this primary has created, of volumes that it has not seen active.
+  std::map<std::string, FileId> unused_root_ids_;
 
   std::jthread thread_;
 };

@@ -163,6 +163,10 @@ void NfsServer::set_volume_parents(const std::optional<VolumeParents>& parents) 
   state_->authorizer.set_volume_parents(std::move(parents_by_id));
 }
 
+void NfsServer::set_parent_history(const std::vector<ParentPeriod>& periods) {
+  state_->authorizer.set_parent_history(periods);
+}
+
 void NfsServer::set_withheld_paths(std::set<std::string> paths) {
   const std::unique_lock lock{state_->volume_mutex};
   state_->withheld_paths = std::move(paths);
@@ -183,6 +187,11 @@ std::vector<ParentRestriction> NfsServer::list_parent_restrictions() {
 void NfsServer::confirm_parent_restriction(uint64_t id) {
   const std::scoped_lock lock{state_->namespace_mutex};
   state_->parent_restrictions.confirm_restriction(id);
+}
+
+void NfsServer::refuse_parent_restriction(uint64_t id) {
+  const std::scoped_lock lock{state_->namespace_mutex};
+  state_->parent_restrictions.refuse_restriction(id);
 }
 
 TimePoint NfsServer::expire_directory_caches() {

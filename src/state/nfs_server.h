@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "state/authorization/authorizer.h"
 #include "state/model/connection.h"
 #include "state/model/inspection.h"
 #include "state/model/parent_restriction_table.h"
@@ -65,6 +66,8 @@ class NfsServer {
   /// Searching the directory at each path then also needs the permission of each FileSecurity.
   /// Without `parents` they are unknown, and a search outside the volumes gets NFS4ERR_DELAY.
   void set_volume_parents(const std::optional<VolumeParents>& parents);
+  /// The same for the named snapshots.
+  void set_parent_history(const std::vector<ParentPeriod>& periods);
   /// A lookup that would give the filehandle of one of these directories gets NFS4ERR_DELAY.
   void set_withheld_paths(std::set<std::string> paths);
   void set_abandoned_volumes(AbandonedVolumes volumes);
@@ -72,6 +75,7 @@ class NfsServer {
   /// the store has it, or when it will not be made.
   [[nodiscard]] std::vector<ParentRestriction> list_parent_restrictions();
   void confirm_parent_restriction(uint64_t id);
+  void refuse_parent_restriction(uint64_t id);
   /// False if another replica group holds the paths outside this server's volumes.
   void set_holds_namespace_root(bool holds_root) { holds_namespace_root_ = holds_root; }
   [[nodiscard]] bool holds_namespace_root() const { return holds_namespace_root_; }

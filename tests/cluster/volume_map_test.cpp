@@ -1,6 +1,9 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <random>
+
+#include "cluster/pending_parents.h"
 #include "cluster/volume_directories.h"
 #include "storage/support/memory_disk.h"
 
@@ -71,6 +74,52 @@ TEST(VolumeDirectoriesTest, NeverHidesData) {
   EXPECT_FALSE(create_volume_directory(*store, {.path = "/volume"}, 2 | kReferralVolumeFlag));
   EXPECT_TRUE(create_volume_directory(*store, {.path = "/volume"}, 2));
   EXPECT_EQ(store->lookup_name(kRootFileId, "volume"), root_id);
+}
+
+TEST(VolumeDirectoriesTest, ReplacesAnEmptyRootOnlyIfItWasNeverUsed) {
+  const auto store = LogStore::open(std::make_shared<MemoryDisk>(), make_stepped_options()).value();
+  ASSERT_TRUE(create_volume_directory(*store, {.path = "/volume", .mode = 0770}, 1));
+  ASSERT_TRUE(create_volume_directory(*store, {.path = "/volume", .mode = 0777}, 2));
+  const FileMetadata root = lookup_volume_path(*store, "/volume").value();
+  EXPECT_EQ(root.mode, 0770);
+  ASSERT_TRUE(create_volume_directory(*store, {.path = "/volume", .mode = 0700}, 3, root.file_id));
+  EXPECT_EQ(lookup_volume_path(*store, "/volume")->mode, 0700);
+}
+
+TEST(VolumeDirectoriesTest, RefusesAParentThatAUserControls) {
+  const auto store = LogStore::open(std::make_shared<MemoryDisk>(), make_stepped_options()).value();
+  ASSERT_TRUE(store->update_metadata(kRootFileId, {.mode = 01777, .uid = 0}));
+  for (const auto& [name, mode, uid] :
+       {std::tuple{"open", 0755U, 0U}, {"private", 0750U, 0U}, {"owned", 0755U, 1235U}}) {
+    ASSERT_TRUE(store->create_file(
+        kRootFileId, name, {.type = FileType::kDirectory, .metadata = {.mode = mode, .uid = uid}}));
+  }
+  EXPECT_TRUE(check_own_parents(*store, "/open/new/volume"));
+  EXPECT_TRUE(check_own_parents(*store, "/owned"));
+  EXPECT_FALSE(check_own_parents(*store, "/private/volume"));
+  EXPECT_FALSE(check_own_parents(*store, "/owned/new/volume"));
+}
+
+TEST(VolumeMapTest, AFullMapRefusesOnlyGrowth) {
+  std::minstd_rand random;
+  const auto make_security = [&](size_t user_count) {
+    std::string text = "user::rwx,group::r-x,mask::r-x,other::---";
+    for (size_t index = 0; index < user_count; ++index) {
+      text += fmt::format(",user:{}:r-x", random());
+    }
+    return FileSecurity{.mode = 0750, .acl = Acl::parse_text(text).value()};
+  };
+  VolumeMap map{.groups = {{"east", {}}}};
+  while (map.has_room()) {
+    for (int count = 0; count < 20; ++count) {
+      map.parents[fmt::format("/{}", map.parents.size())] = make_security(400);
+    }
+  }
+  map.pending_parents = {{1, "/1", make_security(401)}, {2, "/2", make_security(399)}};
+  EXPECT_THAT(remove_oversized_parents(map), testing::ElementsAre(1));
+  EXPECT_EQ(map.pending_parents.at(0).id, 2);
+  EXPECT_THAT(map.add_volume({.path = "/new", .group = "east"}).error(), HasSubstr("too large"));
+  EXPECT_FALSE(normalize_volume_path("/.snapshot"));
 }
 
 TEST(VolumeDirectoriesTest, ARestoredReferralKeepsTheFilesThatOccupiedItsPath) {

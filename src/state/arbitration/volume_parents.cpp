@@ -25,7 +25,7 @@ std::optional<std::string> find_parent_path(ServerState& server, const FileMetad
 Status wait_for_volume_groups(Compound& compound, const FileMetadata& directory,
                               const MetadataUpdate& update) {
   const FileSecurity security = get_updated_security(directory, update);
-  if (!Authorizer::may_restrict_search(get_security(directory), security)) return Status::kOk;
+  if (!Authorizer::may_restrict_access(get_security(directory), security)) return Status::kOk;
   ServerState& server = compound.get_server();
   const auto path = find_parent_path(server, directory);
   if (!path) return Status::kOk;
@@ -33,6 +33,7 @@ Status wait_for_volume_groups(Compound& compound, const FileMetadata& directory,
   const auto state = server.parent_restrictions.request_restriction(*path, security, now);
   if (state == ParentRestrictionTable::State::kConfirmed) return Status::kOk;
   if (state == ParentRestrictionTable::State::kTimedOut) return Status::kIo;
+  if (state == ParentRestrictionTable::State::kTooLarge) return Status::kNoSpc;
   if (!try_park(compound)) return Status::kDelay;
   server.timers.add_timer(now + kPollInterval,
                           [waiter = compound.shared_from_this()](EventContext& context) {

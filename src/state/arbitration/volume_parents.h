@@ -8,7 +8,8 @@
 namespace rangefs {
 
 /// Returns kOk once each group with a volume below `directory` enforces the security that `update`
-/// gives it, or if that takes search access from nobody. Fails with kIo after a timeout.
+/// gives it, or if that takes search or read access from nobody. Fails with kIo after a timeout,
+/// and with kNoSpc if the volume map has no room for it.
 Status wait_for_volume_groups(Compound& compound, const FileMetadata& directory,
                               const MetadataUpdate& update);
 

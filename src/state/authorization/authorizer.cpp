@@ -9,6 +9,8 @@ using nfs::Status;
 
 namespace {
 
+constexpr uint32_t kListingBits = kExecuteBits | S_IRUSR | S_IRGRP | S_IROTH;
+
 bool has_all(uint32_t permissions, uint32_t required) { return (required & ~permissions) == 0; }
 
 /// For a caller other than root. `required` has the values of a mode's bits.
@@ -57,26 +59,58 @@ Status Authorizer::check_access(const Credentials& caller, const FileSecurity& f
   return is_allowed ? Status::kOk : Status::kAccess;
 }
 
-bool Authorizer::may_restrict_search(const FileSecurity& previous, const FileSecurity& updated) {
-  if (is_searchable_by_all(updated)) return false;
-  return previous.uid != updated.uid || previous.gid != updated.gid ||
-         previous.acl != updated.acl || (previous.mode & ~updated.mode & kExecuteBits) != 0;
+bool Authorizer::is_public(const FileSecurity& directory) {
+  return has_all(get_narrowed_mode(directory), kListingBits);
 }
 
-Status Authorizer::check_search(const Credentials& caller, const FileMetadata& directory) const {
-  const Status status = check_access(caller, get_security(directory), kMaySearch);
+bool Authorizer::may_restrict_access(const FileSecurity& previous, const FileSecurity& updated) {
+  if (is_public(updated)) return false;
+  return previous.uid != updated.uid || previous.gid != updated.gid ||
+         previous.acl != updated.acl || (previous.mode & ~updated.mode & kListingBits) != 0;
+}
+
+Status Authorizer::check_directory_access(const Credentials& caller, const FileMetadata& directory,
+                                          AccessMask required) const {
+  const Status status = check_access(caller, get_security(directory), required);
   if (status != Status::kOk || !has_volume_parents_ || directory.volume_id != 0) return status;
   const std::shared_lock lock{mutex_};
   if (!volume_parents_) return Status::kDelay;
   const auto [first, end] = volume_parents_->equal_range(directory.file_id);
   const bool is_allowed = std::all_of(first, end, [&](const auto& parent) {
-    return check_access(caller, parent.second, kMaySearch) == Status::kOk;
+    return check_access(caller, parent.second, required) == Status::kOk;
   });
   return is_allowed ? Status::kOk : Status::kAccess;
 }
 
+Status Authorizer::check_former_access(const Credentials& caller, const FileMetadata& file,
+                                       LogPosition position, AccessMask required) const {
+  const Status status = check_access(caller, get_security(file), required);
+  if (status != Status::kOk || holds_namespace_root_ || file.volume_id != 0) return status;
+  const std::shared_lock lock{mutex_};
+  if (!volume_parents_) return Status::kDelay;
+  const auto [first, end] = parent_history_.equal_range(file.file_id);
+  const bool is_allowed = std::all_of(first, end, [&](const auto& entry) {
+    const ParentPeriod& period = entry.second;
+    return position < period.start_position || position > period.end_position ||
+           check_access(caller, period.security, required) == Status::kOk;
+  });
+  return is_allowed ? Status::kOk : Status::kAccess;
+}
+
+Status Authorizer::check_new_entry(const Credentials& caller, const FileMetadata& directory) const {
+  return holds_namespace_root_ || directory.volume_id != 0 || caller.is_root() ? Status::kOk
+                                                                               : Status::kRoFs;
+}
+
+void Authorizer::set_parent_history(const std::vector<ParentPeriod>& periods) {
+  const std::unique_lock lock{mutex_};
+  parent_history_.clear();
+  for (const ParentPeriod& period : periods) parent_history_.emplace(period.directory_id, period);
+}
+
 void Authorizer::set_volume_parents(std::optional<ParentTable> parents) {
   const std::unique_lock lock{mutex_};
+  holds_namespace_root_ = false;
   volume_parents_ = std::move(parents);
   has_volume_parents_ = !volume_parents_ || !volume_parents_->empty();
 }

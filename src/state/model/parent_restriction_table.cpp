@@ -19,9 +19,10 @@ ParentRestrictionTable::State ParentRestrictionTable::request_restriction(
   }
   entry->expiry = now + kRetention;
   if (entry->is_confirmed) return State::kConfirmed;
-  if (now < entry->confirmation_deadline) return State::kPending;
+  const bool is_refused = entry->is_refused;
+  if (now < entry->confirmation_deadline && !is_refused) return State::kPending;
   entries_.erase(entry);
-  return State::kTimedOut;
+  return is_refused ? State::kTooLarge : State::kTimedOut;
 }
 
 void ParentRestrictionTable::erase_restrictions(const std::string& path) {
@@ -32,12 +33,18 @@ std::vector<ParentRestriction> ParentRestrictionTable::list_restrictions(LeaseTi
   erase_expired_entries(now);
   std::vector<ParentRestriction> restrictions;
   restrictions.reserve(entries_.size());
-  for (const Entry& entry : entries_) restrictions.push_back(entry.restriction);
+  for (const Entry& entry : entries_) {
+    if (!entry.is_refused) restrictions.push_back(entry.restriction);
+  }
   return restrictions;
 }
 
 void ParentRestrictionTable::confirm_restriction(uint64_t id) {
   for (Entry& entry : entries_) entry.is_confirmed |= entry.restriction.id == id;
+}
+
+void ParentRestrictionTable::refuse_restriction(uint64_t id) {
+  for (Entry& entry : entries_) entry.is_refused |= entry.restriction.id == id;
 }
 
 void ParentRestrictionTable::erase_expired_entries(LeaseTime now) {

@@ -26,7 +26,7 @@ class ParentRestrictionTable {
   static constexpr Duration kRetention = std::chrono::seconds{20};
   static constexpr size_t kMaxCount = 64;
 
-  enum class State : uint8_t { kPending, kConfirmed, kTimedOut };
+  enum class State : uint8_t { kPending, kConfirmed, kTimedOut, kTooLarge };
 
   /// `first_id` must differ widely between server instances.
   explicit ParentRestrictionTable(uint64_t first_id) : next_id_(first_id) {}
@@ -40,6 +40,8 @@ class ParentRestrictionTable {
   /// Includes the confirmed ones, which the groups must keep enforcing.
   [[nodiscard]] std::vector<ParentRestriction> list_restrictions(LeaseTime now);
   void confirm_restriction(uint64_t id);
+  /// The volume map has no room for it.
+  void refuse_restriction(uint64_t id);
 
  private:
   struct Entry {
@@ -47,6 +49,7 @@ class ParentRestrictionTable {
     LeaseTime confirmation_deadline;
     LeaseTime expiry;
     bool is_confirmed = false;
+    bool is_refused = false;
   };
 
   void erase_expired_entries(LeaseTime now);

@@ -21,6 +21,10 @@ Status check_unlink_access(const Compound& compound, const FileMetadata& directo
   return is_fixed_by_volume_map(compound, directory, file) ? Status::kPerm : Status::kOk;
 }
 
+Status check_new_entry(const Compound& compound, const FileMetadata& directory) {
+  return compound.get_server().authorizer.check_new_entry(compound.caller, directory);
+}
+
 /// A directory's quota would end with it, and only the administrator removes a quota.
 Status check_removal_access(const Compound& compound, const FileMetadata& directory,
                             const FileMetadata& file) {
@@ -55,6 +59,7 @@ bool is_fixed_by_volume_map(const Compound& compound, const FileMetadata& direct
 Status CreateMutation::check_access() {
   // OPEN reads the directory before it takes the namespace mutex.
   RANGEFS_ASSIGN_OR_RETURN(directory, compound_.get_store().get_metadata(entry_.directory.file_id));
+  RANGEFS_RETURN_IF_ERROR(check_new_entry(compound_, directory));
   return authorize_creation(compound_.caller, directory, file_);
 }
 
@@ -94,6 +99,7 @@ Status NameMutation::check_share_reservations() {
 }
 
 Status LinkMutation::check_access() {
+  RANGEFS_RETURN_IF_ERROR(check_new_entry(compound_, entry_.directory));
   RANGEFS_RETURN_IF_ERROR(check_link_permissions(compound_.caller, entry_.directory));
   return check_io_permissions(compound_.caller, file_, nfs::kShareBoth);
 }
@@ -138,6 +144,7 @@ void RemoveMutation::update_state() { handle_removed_name(compound_, *files_.fro
 Status RenameMutation::check_access() {
   RANGEFS_RETURN_IF_ERROR(check_move_permissions(compound_.caller, file_, target_.directory));
   RANGEFS_RETURN_IF_ERROR(check_unlink_access(compound_, source_.directory, file_));
+  RANGEFS_RETURN_IF_ERROR(check_new_entry(compound_, target_.directory));
   if (replaced_file_ == nullptr) return Status::kOk;
   return check_removal_access(compound_, target_.directory, *replaced_file_);
 }

@@ -156,8 +156,8 @@ Status execute_operation(Compound& compound, const nfs::ReadDirArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(page, plan_directory_page(compound, args));
   const StoreReader& store = compound.get_store();
   RANGEFS_ASSIGN_OR_RETURN(directory, store.get_metadata(compound.current.file_id));
-  RANGEFS_RETURN_IF_ERROR(
-      Authorizer::check_access(compound.caller, get_security(directory), kMayRead));
+  RANGEFS_RETURN_IF_ERROR(compound.get_server().authorizer.check_directory_access(
+      compound.caller, directory, kMayRead));
   const Status search_status =
       compound.get_server().authorizer.check_search(compound.caller, directory);
   if (search_status == Status::kDelay) return search_status;

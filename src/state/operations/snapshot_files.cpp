@@ -127,10 +127,7 @@ NfsResult<Path> resolve_current_path(Compound& compound, const std::string& text
 }
 
 Status check_current_file(Compound& compound, const FileMetadata& file, AccessMask required) {
-  if ((required & kMaySearch) != 0) {
-    RANGEFS_RETURN_IF_ERROR(compound.get_server().authorizer.check_search(compound.caller, file));
-  }
-  return Authorizer::check_access(compound.caller, get_security(file), required);
+  return compound.get_server().authorizer.check_directory_access(compound.caller, file, required);
 }
 
 /// Whether the caller had the access when the file was deleted. Release 0.5.0 did not record that.
@@ -264,7 +261,8 @@ Status check_snapshot_access(Compound& compound, const SnapshotFile& file, Acces
   for (const PathStep& step : file.path) {
     const FileMetadata& stored = step.metadata;
     const AccessMask mask = &step == &file.path.back() ? required : kMaySearch;
-    RANGEFS_RETURN_IF_ERROR(Authorizer::check_access(compound.caller, get_security(stored), mask));
+    RANGEFS_RETURN_IF_ERROR(compound.get_server().authorizer.check_former_access(
+        compound.caller, stored, file.location.position, mask));
     if (current && !step.name.empty())
       current = lookup_child(compound, current->file_id, step.name);
     if (current && current->type == stored.type) {

@@ -382,6 +382,31 @@ struct DeletedFileRow {
   StoredSecurity security;
 };
 
+/// See cluster/parent_history.h. The key is a serial number.
+struct ParentPeriodRow {
+  static constexpr MetadataTable kTable{104};
+
+  FileId directory_id = 0;
+  LogPosition start_position = 0;
+  LogPosition end_position = 0;  ///< Inclusive.
+  StoredSecurity security;
+};
+
+/// See cluster/stored_rules.h. The key is the publication's time.
+struct UnsharedRulesRow {
+  static constexpr MetadataTable kTable{105};
+
+  uint64_t size = 0;  ///< Of all its parts.
+};
+
+/// The child ID is one more than the offset of `bytes`.
+struct UnsharedRulesPartRow {
+  static constexpr MetadataTable kTable = UnsharedRulesRow::kTable;
+  using Parent = UnsharedRulesRow;
+
+  std::string bytes;
+};
+
 // Only a store that version 0.3.0 served has the next three. See state/recovery/wildcard_records.h.
 
 /// The key is a record ID.
@@ -409,8 +434,9 @@ struct UndelegatedFileRow {
 };
 
 using RecordRows =
-    std::tuple<CallRecord, ClientRow, ClientFileRow, GraceRow, RestoreMarkRow, LastPathRow,
-               StalePageRow, KernelClientRow, LockUsersRecordedRow, ImportedFenceRow, KernelHostRow,
+    std::tuple<CallRecord, ClientRow, ClientFileRow, UnsharedRulesRow, UnsharedRulesPartRow,
+               ParentPeriodRow, GraceRow, RestoreMarkRow, LastPathRow, StalePageRow,
+               KernelClientRow, LockUsersRecordedRow, ImportedFenceRow, KernelHostRow,
                KernelBootRow, KernelMountRow, FormerHostFenceRow, HostListRow, ListedHostRow,
                DowngradeRow, ChangingClientRow, PendingChangeRow, AuditEventRow, WitnessRow,
                VisitorRow, ReservedFileRow, SparseFileRow, AllocationChunkRow, UncountedFilesRow,
