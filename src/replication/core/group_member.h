@@ -64,6 +64,12 @@ class GroupMember {
   void set_etcd_write_refusal(std::string reason) {
     view_.etcd.set_write_refusal(std::move(reason));
   }
+  /// etcd shows that this process was restored with its memory. See `is_process_rolled_back`.
+  void record_process_rollback();
+  /// etcd shows that another process has run on this disk since this one started.
+  void record_later_process(TimePoint now);
+  /// Following the primary would discard entries that may be committed. Lasts until a restart.
+  void record_conflicting_log() { view_.has_conflicting_log = true; }
   /// The driver records each interval of its timer here.
   [[nodiscard]] ProcessLoad& get_process_load() { return load_; }
   /// Likewise for the log stream to or from member `name`.
@@ -139,6 +145,10 @@ class GroupMember {
   [[nodiscard]] TimePoint get_lease_deadline() const;
 
   [[nodiscard]] const std::optional<GroupState>& get_state() const { return view_.state; }
+  /// The driver stores it whenever its `epoch` or `version` changes.
+  [[nodiscard]] const GroupProgress& get_progress() const { return view_.progress; }
+  /// See `GroupView::members`.
+  [[nodiscard]] const std::vector<std::string>& get_members() const { return view_.members; }
   [[nodiscard]] bool is_etcd_available() const { return view_.etcd.is_available(); }
   /// See Heartbeat.
   [[nodiscard]] bool is_disk_verified() const { return view_.is_disk_verified; }
@@ -154,8 +164,9 @@ class GroupMember {
   [[nodiscard]] const Heartbeat* find_reachable_peer(const std::string& name, TimePoint now) const {
     return view_.find_reachable_peer(name, now);
   }
-  /// A position that covers every entry that was acknowledged before `time`. Absent until the
-  /// primary has reported since then, while it held its lease.
+  /// A position that covers every entry that was acknowledged before `time`, stable or not. Absent
+  /// until the primary has reported since then, while it held its lease and its service had
+  /// started.
   [[nodiscard]] std::optional<uint64_t> find_primary_position(TimePoint time, TimePoint now) const;
   /// Whether the primary of the current epoch, this member or a reachable one, may reply.
   [[nodiscard]] bool is_primary_serving(TimePoint now) const;
@@ -180,6 +191,7 @@ class GroupMember {
   };
 
   void update_disk(const DiskState& disk, TimePoint now);
+  void update_progress();
   void adopt_state(const GroupState& state, TimePoint now);
   void confirm_state_by_peers(TimePoint now);
   [[nodiscard]] std::vector<Heartbeat> make_heartbeats(TimePoint now);
