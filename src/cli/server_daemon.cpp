@@ -266,6 +266,7 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
   const std::function<bool()> has_lease = may_reply;
   if (shared_rules_) {
     shared_rules_->confirm_rules(node_->read_etcd_entries(shared_rules_->list_keys()));
+    shared_rules_->attach_store(store);
     may_reply = [this, has_lease] { return is_service_ready() && has_lease(); };
   }
   NfsServerOptions options = config_.nfs;
@@ -281,6 +282,7 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
                         : service->start_transport(config_.transport);
   if (!started) {
     if (volumes_) volumes_->detach_server();
+    if (shared_rules_) shared_rules_->detach_store();
     return tl::make_unexpected(started.error().message);
   }
   admin_->attach_server(service->get_server(), store, std::move(may_reply));
@@ -319,6 +321,7 @@ void ServerDaemon::stop_service() {
   serving_slot_.detach_store();
   if (admin_) admin_->detach_server();
   if (volumes_) volumes_->detach_server();
+  if (shared_rules_) shared_rules_->detach_store();
   const std::lock_guard lock(service_mutex_);
   service_.reset();
 }

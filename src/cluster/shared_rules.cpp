@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/periodic_thread.h"
+#include "cluster/stored_rules.h"
 #include "replication/membership/json_file.h"
 
 namespace rangefs {
@@ -134,6 +135,31 @@ void SharedRules::confirm_rules(const std::optional<std::vector<EtcdClient::Entr
   is_update_outdated_ = true;
 }
 
+void SharedRules::attach_store(RecoveryStore& store) {
+  const std::lock_guard lock{mutex_};
+  store_ = &store;
+  stored_ = find_stored_publication(store);
+  if (stored_.time_us <= applied_times_us_.front()) return;
+  are_rules_known_ = false;
+  is_update_outdated_ = true;
+}
+
+void SharedRules::detach_store() {
+  const std::lock_guard lock{mutex_};
+  store_ = nullptr;
+  stored_ = {};
+}
+
+void SharedRules::store_own_rules(const std::string& own_rules) {
+  if (!options_.is_primary() || (own_rules.empty() && !known_.is_publisher)) return;
+  const RulePublication latest = make_successor(known_.own_group, options_.member_name, own_rules);
+  const std::lock_guard lock{mutex_};
+  if (store_ == nullptr || latest == known_.own_group || !store_publication(*store_, latest))
+    return;
+  known_.own_group = stored_ = latest;
+  known_.is_publisher = true;
+}
+
 tl::expected<void, std::string> SharedRules::wait_until_copied() {
   const std::string own_rules = options_.get_own_rules();
   std::unique_lock lock{mutex_};
@@ -169,10 +195,16 @@ Duration SharedRules::update_rules() {
   const std::string own_rules = begin_update();
   const bool is_root = options_.group == options_.root_group;
   const SavedRules previous = known_;
+  if (const std::lock_guard lock{mutex_}; stored_.time_us > known_.own_group.time_us) {
+    known_.own_group = stored_;
+  }
   auto result = exchange_rules(options_.group, known_.own_group, own_rules);
   if (result && !is_root)
     result = exchange_rules(options_.root_group, known_.root_group, own_rules);
-  if (!result) known_ = previous;
+  if (!result) {
+    known_ = previous;
+    if (are_rules_known_) store_own_rules(own_rules);
+  }
   if (result && options_.update_mount_hosts) {
     const auto updated = options_.update_mount_hosts(etcd_, options_.is_primary());
     if (!std::exchange(has_mount_host_update_failed_, !updated) && !updated) {
@@ -190,12 +222,18 @@ Duration SharedRules::update_rules() {
     if (!is_update_outdated_) are_rules_known_ = true;
   }
   if (known_ != saved_) {
-    result = write_json_file(options_.data_directory / kFileName, known_)
-                 .map([&] { saved_ = known_; })
-                 .map_error([](const IoError& error) { return error.message; });
+    if (const auto written = write_json_file(options_.data_directory / kFileName, known_)) {
+      saved_ = known_;
+    } else {
+      result = tl::make_unexpected(written.error().message);
+    }
   }
   if (result) exchange_copy_reports(own_rules);
   const std::lock_guard lock{mutex_};
+  if (result && stored_.time_us != RulePublication::kUnknown &&
+      stored_.time_us <= known_.own_group.time_us) {
+    erase_stored_publications(*store_, std::exchange(stored_, {}).time_us + 1);
+  }
   if (std::exchange(update_error_, result ? "" : result.error()).empty() && !result) {
     spdlog::warn("the shared client rules were not updated: {}", result.error());
   }

@@ -12,6 +12,7 @@
 #include "admin/health.h"
 #include "cluster/rule_publication.h"
 #include "etcd/etcd_client.h"
+#include "storage/recovery_store.h"
 
 namespace rangefs {
 
@@ -62,6 +63,10 @@ class SharedRules {
   /// Call it before a takeover, with a read of those keys that began after the election, if one has
   /// succeeded. Unless it shows the applied rules, they are unknown until a later exchange.
   void confirm_rules(const std::optional<std::vector<EtcdClient::Entry>>& entries);
+  /// Call it before a takeover. The previous primary may have left rules in `store` that etcd
+  /// lacks. `store` must stay valid until `detach_store` returns.
+  void attach_store(RecoveryStore& store);
+  void detach_store();
   /// Blocks until another server has saved this member's current rules, if they are the shared
   /// ones. Fails after a timeout.
   tl::expected<void, std::string> wait_until_copied();
@@ -75,6 +80,8 @@ class SharedRules {
   /// Replaces `known` and the value in etcd with the latest publication of `group`.
   EtcdClient::Result<void> exchange_rules(const std::string& group, RulePublication& known,
                                           const std::string& own_rules);
+  /// After a failed exchange on the primary: puts changed `own_rules` into the store.
+  void store_own_rules(const std::string& own_rules);
   /// Tells the publisher that this member has saved `publication`.
   void report_copy(const std::string& group, const RulePublication& publication);
   /// `own_rules` are those from before the last exchange, whose result is saved.
@@ -92,6 +99,8 @@ class SharedRules {
   /// The `time_us` of the applied publications, in the order of `list_keys`. Under `mutex_`.
   std::array<int64_t, 2> applied_times_us_{};
   bool is_update_outdated_ = false;  ///< It began before `confirm_rules` failed. Under `mutex_`.
+  RecoveryStore* store_ = nullptr;   ///< Under `mutex_`.
+  RulePublication stored_;           ///< The latest one in `store_`. Under `mutex_`.
   // Used by the thread.
   std::map<std::string, int64_t> copied_times_us_;  ///< By group: the last report sent or seen.
   EtcdClient etcd_;

@@ -175,6 +175,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     MountScheduler scheduler(client, executor);
     MountServices services(client, scheduler, root, *canonical_path,
                            options.allows_shared_mappings);
+    services.export_path = options.export_path;
     services.uses_acls = options.client.reports_acls;
     FenceFilter fence_filter(services.fence, services.inodes);
     RequestDispatcher dispatcher(services);

@@ -203,6 +203,27 @@ void AttributeHandler::check_search(const std::shared_ptr<Inode>& directory,
   client_.check_access_async(directory->handle, X_OK, caller, handle_result);
 }
 
+void AttributeHandler::resolve_root(InterruptMonitor::Ticket ticket,
+                                    const std::shared_ptr<Inode>& stale_root) {
+  scheduler_.submit_task(
+      get_barrier_queue_id(FUSE_ROOT_ID),
+      [=, this] {
+        if (&inodes_.get_inode(FUSE_ROOT_ID) == stale_root.get()) {
+          const auto node = client_.resolve_path(services_.export_path);
+          if (node && node->attributes.type == client::FileType::kDirectory) {
+            inodes_.replace_root(*node);
+          }
+        }
+        return &inodes_.get_inode(FUSE_ROOT_ID) != stale_root.get();
+      },
+      [=, this](bool is_replaced) {
+        if (!interrupts_.finish_request(ticket)) return;
+        if (!is_replaced) return static_cast<void>(fuse_reply_err(ticket.request, ESTALE));
+        get_directory_attributes(ticket.request,
+                                 inodes_.get_inode(FUSE_ROOT_ID).shared_from_this());
+      });
+}
+
 // Linux 6.12 drops a known entry for all processes if its LOOKUP is denied. So a search that only
 // the server denies fails earlier, at the GETATTR with which the kernel checks that permission.
 void AttributeHandler::get_directory_attributes(fuse_req_t request,
@@ -238,8 +259,11 @@ void AttributeHandler::get_directory_attributes(fuse_req_t request,
   };
   const auto query = [=, this] {
     directory_cache_.get_attributes(
-        *inode, caller, [=](const client::Result<CachedAttributes>& cached) {
+        *inode, caller, [=, this](const client::Result<CachedAttributes>& cached) {
           if (cached) return check(*cached);
+          if (inode->node_id == FUSE_ROOT_ID && is_stale(cached.error())) {
+            return resolve_root(ticket, inode);
+          }
           reply(substitute_if_removed(*inode, tl::make_unexpected(cached.error()))
                     .map([](const client::Attributes& last) { return CachedAttributes{last}; }));
         });

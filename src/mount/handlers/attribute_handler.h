@@ -37,6 +37,8 @@ class AttributeHandler {
   /// Fails only if the server denies `caller` the search of `directory`.
   void check_search(const std::shared_ptr<Inode>& directory, const client::Credentials& caller,
                     const client::Callback<void>& callback);
+  /// For a GETATTR of the mount's root, which is stale. `add-volume` replaces an empty directory.
+  void resolve_root(InterruptMonitor::Ticket ticket, const std::shared_ptr<Inode>& stale_root);
   void get_directory_attributes(fuse_req_t request, const std::shared_ptr<Inode>& inode);
 
   MountServices& services_;

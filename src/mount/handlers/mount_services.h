@@ -46,7 +46,8 @@ struct MountServices {
   client::Client& client;
   Scheduler& scheduler;
   const bool allows_shared_mappings;
-  bool uses_acls = true;  ///< Whether the kernel evaluates them. Set it before the first request.
+  bool uses_acls = true;    ///< Whether the kernel evaluates them. Set it before the first request.
+  std::string export_path;  ///< Of the mount's root. Set it before the first request.
   LibraryFileServer server{client};
   ProcfsInspector processes;
   CredentialCache credentials;

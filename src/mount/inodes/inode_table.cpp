@@ -55,9 +55,21 @@ client::FileType get_file_type(mode_t mode) {
       std::find(kTypeBits.begin(), kTypeBits.end(), mode & S_IFMT) - kTypeBits.begin());
 }
 
-InodeTable::InodeTable(const client::Node& root) {
-  root_ = &add_reference(root);
-  root_->node_id = FUSE_ROOT_ID;
+InodeTable::InodeTable(const client::Node& root) { replace_root(root); }
+
+void InodeTable::replace_root(const client::Node& directory) {
+  const std::lock_guard lock(mutex_);
+  if (root_ != nullptr && directory.attributes.volume_id == root_volume_id_) return;
+  std::shared_ptr<Inode>& inode =
+      inodes_[std::pair{directory.handle.group_index, directory.handle.bytes}];
+  if (!inode) {
+    inode = make_inode(directory);
+    inode->node_id = FUSE_ROOT_ID;
+    inode->lookup_count = 1;
+  }
+  if (inode->node_id != FUSE_ROOT_ID) return;
+  root_volume_id_ = directory.attributes.volume_id;
+  root_ = inode.get();
 }
 
 std::shared_ptr<Inode> InodeTable::make_inode(const client::Node& node) {

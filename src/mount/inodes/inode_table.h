@@ -21,11 +21,14 @@ class InodeTable {
   explicit InodeTable(const client::Node& root);
 
   [[nodiscard]] Inode& get_inode(fuse_ino_t node_id) {
-    return node_id == FUSE_ROOT_ID ? *root_ : *reinterpret_cast<Inode*>(node_id);
+    return node_id == FUSE_ROOT_ID ? *root_.load() : *reinterpret_cast<Inode*>(node_id);
   }
   [[nodiscard]] const client::Handle& get_handle(fuse_ino_t node_id) {
     return get_inode(node_id).handle;
   }
+
+  /// Makes `directory` the mount's root if it is in another volume than the current one.
+  void replace_root(const client::Node& directory);
 
   /// The node ID of the result stays valid until its references are removed.
   Inode& add_reference(const client::Node& node);
@@ -118,7 +121,8 @@ class InodeTable {
   const std::shared_ptr<RenameActivity> renames_ = std::make_shared<RenameActivity>();
 
   absl::flat_hash_map<uint64_t, uint64_t> index_by_volume_id_;
-  Inode* root_ = nullptr;
+  std::atomic<Inode*> root_ = nullptr;  ///< Its predecessors stay in `inodes_`.
+  uint64_t root_volume_id_ = 0;
 };
 
 /// Updates `Inode::acls` and `is_searchable_by_all`, unless they are from newer attributes.

@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """The directory above a volume can be renamed on the volume's own group.
 
-Group east has an ordinary user's directory /clients when it gets the volume /clients/east. That
+Group east's own /clients, above the volume /clients/east, belongs to an ordinary user. That
 user, connected to east, later renames /clients. With --control the user connects to the root group,
 where the user owns /clients too.
 """
 
+import os
 
 from cluster_harness import IS_CONTROL, run_scenario
 
@@ -13,12 +14,14 @@ from cluster_harness import IS_CONTROL, run_scenario
 def check_rename(cluster):
     user = cluster.start_agent("user")
     user.run_source("os.setgid(1234); os.setuid(1234)")
-    for name, group in cluster.groups.items():
-        user.run_source(
-            f"{name} = rangefs.Client({group.get_addresses().split(',')});"
-            f" {name}.make_directory('/clients')"
-        )
+    addresses = {name: group.get_addresses().split(",") for name, group in cluster.groups.items()}
+    for name in addresses:
+        user.run_source(f"{name} = rangefs.Client({addresses[name]})")
+    user.run_source("main.make_directory('/clients')")
     cluster.add_volume("/clients/east", "east", "--uid=65534", "--mode=700")
+    # Only root can give a user a directory there.
+    cluster.spawn_mount(",".join(addresses["east"]), "east-mount", [])
+    os.chown(cluster.get_path("east-mount", "clients"), 1234, 1234)
     holder = cluster.connect_client()
     ledger = holder.open("/clients/east/ledger", "x+")
     with ledger.lock():
@@ -35,4 +38,4 @@ def check_rename(cluster):
     return actual == "b'record'", "b'record'", actual
 
 
-run_scenario(check_rename, ["main", "east"])
+run_scenario(check_rename, ["main", "east"], ["--no-root-squash"])
