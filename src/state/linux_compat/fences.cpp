@@ -61,6 +61,16 @@ bool is_fence_confirmed(const KernelClientRecords& records, uint64_t fence_id) {
          records.fences.at(fence_id).version <= records.confirmed_fence_version;
 }
 
+std::vector<uint64_t> list_host_ids(const KernelClientRecords& records, uint64_t id) {
+  if (records.hosts.contains(id)) return {id};
+  std::vector<uint64_t> fence_ids;
+  for (auto entry = records.host_boots.lower_bound({id, 0});
+       entry != records.host_boots.end() && entry->first == id; ++entry) {
+    fence_ids.push_back(entry->second);
+  }
+  return fence_ids;
+}
+
 FenceList get_own_fences(const KernelClientRecords& records) {
   FenceList fences{.version = records.fence_version};
   for (const auto& [fence_id, fence] : records.fences) {

@@ -45,6 +45,9 @@ bool has_fence(const KernelClientRecords& records, uint64_t fence_id);
 /// Whether every peer group has stored this group's fence.
 bool is_fence_confirmed(const KernelClientRecords& records, uint64_t fence_id);
 
+/// The keys of the hosts with `id` as their fence ID or boot ID. Requires the records' mutex.
+std::vector<uint64_t> list_host_ids(const KernelClientRecords& records, uint64_t id);
+
 FenceList get_own_fences(const KernelClientRecords& records);
 
 // As the methods of NfsServer.

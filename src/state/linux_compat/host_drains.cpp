@@ -234,16 +234,6 @@ void erase_host(ServerState& server, const Client& client) {
   erase_host_row(server, get_fence_id(client));
 }
 
-std::vector<uint64_t> list_host_ids(const KernelClientRecords& records, uint64_t id) {
-  if (records.hosts.contains(id)) return {id};
-  std::vector<uint64_t> fence_ids;
-  for (auto entry = records.host_boots.lower_bound({id, 0});
-       entry != records.host_boots.end() && entry->first == id; ++entry) {
-    fence_ids.push_back(entry->second);
-  }
-  return fence_ids;
-}
-
 uint64_t request_drain(ServerState& server, uint64_t fence_id) {
   KernelClientRecords& records = server.kernel_clients;
   const std::scoped_lock lock{records.mutex};

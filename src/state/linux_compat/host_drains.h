@@ -25,9 +25,6 @@ void record_host_session(ServerState& server, const std::shared_ptr<Client>& cli
 /// For DESTROY_CLIENTID. Requires the registry mutex.
 void erase_host(ServerState& server, const Client& client);
 
-/// The keys of the hosts with `id` as their fence ID or boot ID. Requires the records' mutex.
-std::vector<uint64_t> list_host_ids(const KernelClientRecords& records, uint64_t id);
-
 /// Starts a drain of the changes that the host has begun by now, and returns its serial. The
 /// client's mutex may be held.
 uint64_t request_drain(ServerState& server, uint64_t fence_id);

@@ -2,7 +2,6 @@
 
 #include "state/linux_compat/fences.h"
 #include "state/linux_compat/former_hosts.h"
-#include "state/linux_compat/host_drains.h"
 #include "state/linux_compat/overdue_retries.h"
 #include "state/session/client_record.h"
 
