@@ -68,6 +68,21 @@ TEST_F(VolumeParentTest, AnUnconfirmedRestrictionFailsAndChangesNothing) {
   EXPECT_TRUE(server->list_parent_restrictions().empty());
 }
 
+TEST_F(VolumeParentTest, TheWithdrawalOfReadAccessNeedsConfirmationToo) {
+  add_remote_volume({"clients", "east"});
+  EXPECT_EQ(run_chmod(0711), Status::kIo);
+}
+
+TEST_F(VolumeParentTest, ARefusedRestrictionFailsAtOnce) {
+  add_remote_volume({"clients", "east"});
+  const uint32_t xid = send_chmod(0700);
+  server->refuse_parent_restriction(server->list_parent_restrictions().at(0).id);
+  EXPECT_TRUE(server->list_parent_restrictions().empty());
+  advance_time(100ms);
+  EXPECT_EQ(owner_.get_reply(xid).status, Status::kNoSpc);
+  EXPECT_EQ(get_mode(), 0755);
+}
+
 TEST_F(VolumeParentTest, TheParentOfALostVolumeIsNeitherRestrictedAloneNorRemoved) {
   server->set_remote_volumes({}, {}, {{"clients", "east"}});
   EXPECT_EQ(run_chmod(0700), Status::kIo);
@@ -84,7 +99,7 @@ TEST_F(VolumeParentTest, AnAbandonedRestrictionIsWithdrawn) {
 
 TEST_F(VolumeParentTest, OtherChangesDoNotWait) {
   add_remote_volume({"clients", "east"});
-  EXPECT_EQ(owner_.get_reply(send_chmod(0711)).status, Status::kOk);
+  EXPECT_EQ(owner_.get_reply(send_chmod(0555)).status, Status::kOk);
   add_remote_volume({"clients-2", "east"});
   EXPECT_EQ(owner_.get_reply(send_chmod(0700)).status, Status::kOk);
   add_remote_volume({"clients", "east"});
