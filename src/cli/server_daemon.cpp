@@ -8,6 +8,7 @@
 
 #include "backup/backup_service.h"
 #include "backup/snapshot_service.h"
+#include "base/thread_start.h"
 #include "cli/group/replication_admin.h"
 #include "cluster/mount_hosts.h"
 #include "net/local_peer.h"
@@ -267,6 +268,7 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
   const std::function<bool()> has_lease = may_reply;
   if (shared_rules_) {
     shared_rules_->confirm_rules(node_->read_etcd_entries(shared_rules_->list_keys()));
+    shared_rules_->attach_store(store);
     may_reply = [this, has_lease] { return is_service_ready() && has_lease(); };
   }
   NfsServerOptions options = config_.nfs;
@@ -282,6 +284,7 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
                         : service->start_transport(config_.transport);
   if (!started) {
     if (volumes_) volumes_->detach_server();
+    if (shared_rules_) shared_rules_->detach_store();
     return tl::make_unexpected(started.error().message);
   }
   store.record_epoch_id();
@@ -304,7 +307,7 @@ void ServerDaemon::trim_reclaim_bounds() {
   constexpr std::chrono::seconds kTrimTimeout{1};
   const std::lock_guard trim_lock(trim_mutex_);
   if (trim_task_.valid() && trim_task_.wait_for(Duration{}) != std::future_status::ready) return;
-  trim_task_ = std::async(std::launch::async, [this, kCommitTimeout] {
+  trim_task_ = try_start_task([this, kCommitTimeout] {
     const auto is_durable = std::make_shared<std::promise<void>>();
     const std::future<void> future = is_durable->get_future();
     {
@@ -314,13 +317,14 @@ void ServerDaemon::trim_reclaim_bounds() {
     }
     future.wait_for(kCommitTimeout);
   });
-  trim_task_.wait_for(kTrimTimeout);
+  if (trim_task_.valid()) trim_task_.wait_for(kTrimTimeout);
 }
 
 void ServerDaemon::stop_service() {
   serving_slot_.detach_store();
   if (admin_) admin_->detach_server();
   if (volumes_) volumes_->detach_server();
+  if (shared_rules_) shared_rules_->detach_store();
   const std::lock_guard lock(service_mutex_);
   service_.reset();
 }
