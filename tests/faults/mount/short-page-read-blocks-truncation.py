@@ -5,14 +5,17 @@ One process extends a file with `ftruncate`, another reads it with `sendfile`, a
 truncates it. The mount withholds the short page read until the kernel has the lower size. The
 kernel takes no size until the local `ftruncate` ends, which waits for that page. A third process
 locks an unrelated file. With --control the reader uses `pread`.
+With --mapping it reads the first byte, which always exists, through a mapping, and gets SIGBUS.
+With --writers nobody reads pages, and each mount has four processes that truncate: the lock and an
+`open` then wait for one call after another. Its control has no such process on the other mount.
 """
 
-import os
+import sys
 
 from harness import IS_CONTROL, Deployment, Worker, run_scenario, write_file
 
-RUN_SECONDS = 8
-MAX_CALL_SECONDS = 10
+RUN_SECONDS = 20 if "--writers" in sys.argv else 8
+MAX_CALL_SECONDS = 3
 LOOP_CODE = """
 import random, time
 def measure_max_seconds(call):
@@ -26,9 +29,17 @@ def lock_and_unlock():
         time.sleep(0.01)
 descriptor = os.open({path!r}, os.O_RDWR)
 """
-READ_CALL = (
-    "os.pread(descriptor, 60000, 0)" if IS_CONTROL else "read_with_sendfile(descriptor, 60000)"
-)
+RESIZE_CALL = "os.ftruncate(descriptor, random.randrange(9, 50000))"
+
+
+def get_read_call(path):
+    if "--writers" in sys.argv:
+        return f"os.close(os.open({path!r}, os.O_RDONLY))"
+    if IS_CONTROL:
+        return "os.pread(descriptor, 60000, 0)"
+    if "--mapping" in sys.argv:
+        return "mmap.mmap(descriptor, 8, mmap.MAP_PRIVATE, mmap.PROT_READ)[0]"
+    return "read_with_sendfile(descriptor, 60000)"
 
 
 def find_stalled_calls():
@@ -37,17 +48,22 @@ def find_stalled_calls():
         write_file(mount / "spool", b"x" * 1000)
         write_file(mount / "ledger", b"x")
         calls = {
-            "ftruncate": (mount / "spool", "os.ftruncate(descriptor, random.randrange(9, 50000))"),
-            "read": (mount / "spool", READ_CALL),
+            "ftruncate": (mount / "spool", RESIZE_CALL),
+            "read": (mount / "spool", get_read_call(mount / "spool")),
             "unrelated lock": (mount / "ledger", "lock_and_unlock()"),
             "remote ftruncate": (other / "spool", "os.ftruncate(descriptor, 8)"),
         }
+        if "--writers" in sys.argv:
+            del calls["remote ftruncate"]
+            calls |= {f"local {index}": (mount / "spool", RESIZE_CALL) for index in range(3)}
+            if not IS_CONTROL:
+                calls |= {f"remote {index}": (other / "spool", RESIZE_CALL) for index in range(4)}
         workers = {name: Worker(deployment) for name in calls}
         for name, (path, _) in calls.items():
             workers[name].check_code(LOOP_CODE.format(seconds=RUN_SECONDS, path=path))
         for name, (_, call) in calls.items():
             workers[name].send_code(f"measure_max_seconds(lambda: {call})")
-        outcomes = {name: worker.receive_outcome(60) for name, worker in workers.items()}
+        outcomes = {name: worker.receive_outcome(70) for name, worker in workers.items()}
         print("longest call in seconds:", outcomes)
         return [], [
             name
