@@ -216,9 +216,15 @@ class Group(common.Workspace):
             shutil.rmtree(self.directory / name)
 
     def copy_data(self, source_name, target_name):
-        shutil.rmtree(self.directory / target_name, ignore_errors=True)
-        paths = [self.directory / source_name, self.directory / target_name]
-        subprocess.run(["cp", "-a", "--sparse=always", *paths], check=True, timeout=60)
+        source, target = self.directory / source_name, self.directory / target_name
+        shutil.rmtree(target, ignore_errors=True)
+        target.mkdir()
+        shutil.copymode(source, target)
+        # A running member replaces its JSON files by a rename, which makes `cp` fail.
+        for path in source.glob("*.json"):
+            shutil.copy2(path, target)
+        paths = [path for path in source.iterdir() if ".json" not in path.suffixes]
+        subprocess.run(["cp", "-a", "--sparse=always", *paths, target], check=True, timeout=60)
 
     def run_command(self, name, *arguments, timeout=60):
         command = [PROGRAM, *map(str, arguments), f"--data-dir={self.directory / name}"]
