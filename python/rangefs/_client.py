@@ -11,7 +11,7 @@ import weakref
 from collections.abc import Callable, Sequence
 from typing import Literal, Self
 
-from rangefs import _native
+from rangefs import _native, _signals
 from rangefs._errors import ClientClosedError
 from rangefs._file import File, Lock, convert_range
 from rangefs._native import check_status, check_unsigned, encode_text, library
@@ -36,6 +36,15 @@ def _convert_permissions(permissions: int | None) -> int:
     if permissions is None:
         return _native.DEFAULT_MODE
     return check_unsigned("permissions", permissions, _MAX_PERMISSIONS)
+
+
+def _record_intact_files() -> None:
+    """Lets `Client.close` report the writes that the shutdown after a signal has lost."""
+    for client in list(_clients):
+        client._files_at_interrupt += client._list_intact_files()
+
+
+_signals.shutdown_callbacks.append(_record_intact_files)
 
 
 @atexit.register
@@ -104,6 +113,7 @@ class Client:
     ) -> None:
         self._handle = ctypes.c_void_p()
         self._files: weakref.WeakValueDictionary[int, File] = weakref.WeakValueDictionary()
+        self._files_at_interrupt: list[File] = []
         options = _native.ClientOptions(
             flags=0 if delegations else _native.CLIENT_NO_DELEGATIONS,
             name=encode_text(name),
@@ -307,14 +317,18 @@ class Client:
         check_status(library.rangefs_get_statistics(self._get_handle(), statistics))
         return Statistics(**_get_members(statistics))
 
+    def _list_intact_files(self) -> list[File]:
+        # Unlike an iteration, valuerefs is atomic while other threads open files.
+        files = [reference() for reference in self._files.valuerefs()]
+        return [file for file in files if file is not None and not file.is_lost]
+
     def close(self) -> None:
         """Closes all files, releases their locks and ends their waits. Idempotent.
 
         Raises ClientClosedError if the server did not confirm the commit of a write.
         """
-        # Unlike an iteration, valuerefs is atomic while other threads open files.
-        files = [reference() for reference in self._files.valuerefs()]
-        intact_files = [file for file in files if file is not None and not file.is_lost]
+        intact_files = self._files_at_interrupt + self._list_intact_files()
+        self._files_at_interrupt = []
         library.rangefs_shut_down(self._handle)
         if any(file.is_lost for file in intact_files):
             raise ClientClosedError(

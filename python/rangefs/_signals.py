@@ -2,11 +2,13 @@
 
 import ctypes
 import threading
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from typing import Any
 
 InterruptCheck = ctypes.CFUNCTYPE(ctypes.c_int)
 
+shutdown_callbacks: list[Callable[[], None]] = []
+"""These run before the library shuts the waiting client down."""
 _exceptions: list[BaseException] = []
 
 
@@ -16,15 +18,21 @@ def _run_signal_handlers() -> Generator[int, None, None]:
     In a function they would run before its `try`, and ctypes would discard their exception.
     """
     is_exiting = False
+    new_errors: list[BaseException] = []
     while True:
         try:
             while True:
+                if new_errors:
+                    is_exiting = isinstance(new_errors[-1], KeyboardInterrupt | SystemExit)
+                    _exceptions.clear()  # The callbacks call the library.
+                    for callback in shutdown_callbacks if is_exiting else ():
+                        callback()
+                    _exceptions.append(new_errors.pop())
                 yield is_exiting and bool(_exceptions)
         except GeneratorExit:
             return
         except BaseException as error:
-            is_exiting = isinstance(error, KeyboardInterrupt | SystemExit)
-            _exceptions.append(error)
+            new_errors = [error]
 
 
 def raise_handler_exception(status: Any, _function: object, _arguments: object) -> Any:

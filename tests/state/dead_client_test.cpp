@@ -87,18 +87,17 @@ TEST_F(DeadClientTest, FenceRefusesRequestsAndKeepsTheState) {
   EXPECT_EQ(server->get_statistics().revocations, 1);
 }
 
-TEST_F(DeadClientTest, ReleaseWaitsForTheRequestsOfEveryClientOfTheProcess) {
+TEST_F(DeadClientTest, ReleaseEndsTheWaitingRequestsOfEveryClientOfTheProcess) {
   TestClient& successor = add_client("successor");
   const OpenFile delegated = successor.open_file("other ledger");
   const std::string secret{kToken.substr(kInstanceNameSize)};
   const std::string pattern = std::string{kAnyInstanceName} + secret;
   TestClient& second = add_client("app 2222222222222222" + secret);
   const uint32_t xid = second.send_request(PutRootFhArgs{}, RemoveArgs{"other ledger"});
-  EXPECT_EQ(successor.call_server(FenceDeadArgs{pattern, true}).status, Status::kDelay);
-  EXPECT_EQ(server->get_statistics().revocations, 0);
+  EXPECT_EQ(successor.call_server(FenceDeadArgs{pattern, true}).status, Status::kOk);
+  EXPECT_EQ(holder_.call_server().status, Status::kBadSession);
   EXPECT_EQ(successor.return_delegation(delegated), Status::kOk);
   EXPECT_TRUE(second.has_reply(xid));
-  EXPECT_EQ(successor.call_server(FenceDeadArgs{pattern, true}).status, Status::kOk);
   EXPECT_TRUE(store->lookup_name(kRootFileId, "other ledger"));
 }
 

@@ -225,7 +225,7 @@ struct Driver::Channel final : CoreEffects {
     for (const Endpoint& endpoint : connector.get_endpoints()) {
       group.addresses.push_back(format_endpoint(endpoint));
     }
-    if (driver.instance_file_) InstanceFile::add_group(group);
+    if (driver.instance_file_) driver.instance_file_->add_group(group);
   }
   void record_unbounded_changes() override {
     if (driver.instance_file_) driver.instance_file_->record_unbounded_changes();

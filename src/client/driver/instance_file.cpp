@@ -153,7 +153,12 @@ std::optional<InstanceFile::Contents> read_ended_file(const std::string& directo
   contents.has_siblings = version == kSiblingFormatVersion;
   if (version < kUnboundedFormatVersion || version > kSiblingFormatVersion) return std::nullopt;
   while (!reader.get_remaining().empty()) {
-    if (!reader(contents.groups.emplace_back())) return std::nullopt;
+    InstanceFile::Group group;
+    if (!reader(group)) return std::nullopt;
+    // An entry without addresses withdraws the group.
+    std::erase_if(contents.groups,
+                  [&](const auto& earlier) { return earlier.server_scope == group.server_scope; });
+    if (!group.addresses.empty()) contents.groups.push_back(std::move(group));
   }
   return contents;
 }
@@ -176,9 +181,12 @@ struct ProcessFiles {
 
   std::mutex mutex;
   std::set<InstanceFile*> files;
-  // These two start over when `files` is empty.
+  // These start over when `files` is empty.
   std::string secret;
   std::map<std::string, InstanceFile::Group> groups;  ///< By server scope.
+  /// The scopes of those groups, once for each client that may have state there.
+  std::multiset<std::string> used_scopes;
+  size_t unfinished_count = 0;  ///< The clients that have not called `remove_file`.
 };
 
 }  // namespace
@@ -190,6 +198,8 @@ std::unique_ptr<InstanceFile> InstanceFile::create() {
   if (process.files.empty()) {
     process.secret = draw_token_half();
     process.groups.clear();
+    process.used_scopes.clear();
+    process.unfinished_count = 0;
   }
   std::string token = draw_token_half() + process.secret;
   std::vector<LockedFile> files;
@@ -203,14 +213,11 @@ std::unique_ptr<InstanceFile> InstanceFile::create() {
   }
   instance.reset(new InstanceFile{std::move(token), std::move(files)});
   for (const auto& [scope, group] : process.groups) instance->append_group(group);
-  if (!process.files.empty()) {
-    // With two or more, all have the flag already.
-    for (InstanceFile* file : {instance.get(), *process.files.begin()}) {
-      file->has_siblings_ = true;
-      file->store_format_version();
-    }
-  }
   process.files.insert(instance.get());
+  if (++process.unfinished_count == 1) return instance;
+  for (InstanceFile* file : process.files) {
+    if (!std::exchange(file->has_siblings_, true)) file->store_format_version();
+  }
   return instance;
 }
 
@@ -223,7 +230,23 @@ InstanceFile::~InstanceFile() {
   for (const LockedFile& file : files_) munmap(file.mapping, 1);
 }
 
-void InstanceFile::remove_file() const {
+void InstanceFile::remove_file() {
+  ProcessFiles& process = ProcessFiles::get_instance();
+  const std::scoped_lock lock{process.mutex};
+  for (const std::string& scope : std::exchange(server_scopes_, {})) {
+    process.used_scopes.extract(scope);
+    if (process.used_scopes.contains(scope)) continue;
+    process.groups.erase(scope);
+    for (const InstanceFile* file : process.files) {
+      if (file != this) file->append_group({scope});
+    }
+  }
+  if (--process.unfinished_count == 1) {
+    for (InstanceFile* file : process.files) {
+      file->has_siblings_ = false;
+      file->store_format_version();
+    }
+  }
   for (const LockedFile& file : files_) {
     unlinkat(open_directory(file.directory_path).get(), get_file_name(token_).c_str(), 0);
   }
@@ -232,6 +255,8 @@ void InstanceFile::remove_file() const {
 void InstanceFile::add_group(const Group& group) {
   ProcessFiles& process = ProcessFiles::get_instance();
   const std::scoped_lock lock{process.mutex};
+  server_scopes_.push_back(group.server_scope);
+  process.used_scopes.insert(group.server_scope);
   if (!process.groups.emplace(group.server_scope, group).second) return;
   for (const InstanceFile* file : process.files) file->append_group(group);
 }

@@ -41,10 +41,10 @@ class InstanceFile {
   /// The instance token of wire/process_types.h.
   [[nodiscard]] const std::string& get_token() const { return token_; }
   /// Invalidates the file if it cannot be extended, because its list would be incomplete.
-  static void add_group(const Group& group);
+  void add_group(const Group& group);
   void record_unbounded_changes();
   /// For a client that has left no state at any server.
-  void remove_file() const;
+  void remove_file();
 
   /// Returns the file of the instance with the public `name`, if it ran here and has ended.
   /// `name` comes from the server, and may be any bytes.
@@ -68,6 +68,7 @@ class InstanceFile {
   std::vector<LockedFile> files_;
   bool has_bounded_changes_ = true;
   bool has_siblings_ = false;
+  std::vector<std::string> server_scopes_;  // Of the groups that this client has used.
 };
 
 }  // namespace rangefs::client

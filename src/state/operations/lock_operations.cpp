@@ -190,7 +190,8 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
   // The library closes a second open of a file, and then locks under the first. A wait under the
   // second would lose its position in the queue.
   if (args.type >= LockType::kBlockingRead && args.locker.stateid == nfs::kCurrentStateid &&
-      args.locker.is_new_owner && state.holder->opens.size() > 1 && client.has_extensions()) {
+      args.locker.is_new_owner && state.open != &state.holder->opens.begin()->second &&
+      client.has_extensions()) {
     return Status::kDelay;
   }
 

@@ -147,7 +147,11 @@ Status execute_operation(Compound& compound, const nfs::FenceDeadArgs& args) {
     for (const auto& client : clients) {
       fence_client(server, client);
       const std::scoped_lock client_lock{client->mutex};
-      is_executing = is_executing || client->executing_count > 0;
+      // A parked request checks for a revocation again, under the mutexes of its change.
+      size_t parked_count = 0;
+      for (const auto& session : client->sessions) parked_count += session->parked_count;
+      is_executing =
+          is_executing || client->executing_count > (args.releases_state ? parked_count : 0);
     }
     if (is_executing) return Status::kDelay;
     if (!args.releases_state) return Status::kOk;
