@@ -201,7 +201,9 @@ class Client:
             raise ValueError(f"mode={mode!r} must be one of {', '.join(_OPEN_FLAGS)}")
         self._files[id(file)] = file
         request = ctypes.c_void_p()
-        flags = _OPEN_FLAGS[mode] | _native.OPEN_CALLER_WAITS
+        flags = _OPEN_FLAGS[mode]
+        if mode in ("w+", "x+") and not _signals.may_run_custom_handler():
+            flags |= _native.OPEN_CALLER_WAITS
         try:
             status = begin_call(
                 self._get_handle(),

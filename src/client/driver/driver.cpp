@@ -782,6 +782,8 @@ void Driver::check_for_interrupt(Lock& lock, TimePoint wait_start_time) {
       std::ranges::none_of(channels_, is_unreachable) || std::exchange(is_checking, true)) {
     return;
   }
+  // A signal handler may release the lock that guards this call.
+  get_write_fence(*core_options_.shared_state).unblock_callers();
   lock.unlock();
   const bool is_interrupted = check() != 0;
   is_checking = false;

@@ -133,6 +133,12 @@ void WriteFence::widen_guards(uint32_t process_id) {
   }
 }
 
+void WriteFence::unblock_callers() {
+  for (auto& [serial, mutation] : mutations_) {
+    if (mutation.guards != Guards::kNone) set_guards(mutation, Guards::kAll);
+  }
+}
+
 void WriteFence::record_loss() {
   ++loss_count_;
   for (auto& [serial, mutation] : mutations_) abandon_mutation(mutation);

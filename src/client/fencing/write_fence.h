@@ -78,6 +78,8 @@ class WriteFence {
   /// Lets each lock of the process guard the present mutations: it is about to end without its
   /// owner.
   void widen_guards(uint32_t process_id);
+  /// Treats the present mutations as asynchronous: a blocked caller is about to run other code.
+  void unblock_callers();
 
   /// The mutations of `file`, which is retired, are not sent again. Those in flight may still land.
   void abandon_mutations(const FileState& file);
