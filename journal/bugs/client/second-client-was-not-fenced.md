@@ -15,8 +15,7 @@ with the token has another principal, and it waits for executing requests also w
 shutdown kept its locks for the lease while a sibling lived. Matching by `process_tag`, as the tester proposed, would have revoked
 that live sibling.
 
-**Cost.** A killed program with several clients keeps its locks until all its groups have fenced it, or for the lease. One that
-was waiting at the server is released up to 1 s later. A server of 0.5.0 fences only the named client.
+**Cost.** A killed program with several clients keeps its locks until all its groups have fenced it, or for the lease. A server of 0.5.0 fences only the named client.
 
 **Tests.** `library/killed_program_writes_through_second_client`,
-`DeadClientTest.ReleaseWaitsForTheRequestsOfEveryClientOfTheProcess`.
+`DeadClientTest.ReleaseEndsTheWaitingRequestsOfEveryClientOfTheProcess`.
