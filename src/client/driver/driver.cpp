@@ -225,7 +225,7 @@ struct Driver::Channel final : CoreEffects {
     for (const Endpoint& endpoint : connector.get_endpoints()) {
       group.addresses.push_back(format_endpoint(endpoint));
     }
-    if (driver.instance_file_) InstanceFile::add_group(group);
+    if (driver.instance_file_) driver.instance_file_->add_group(group);
   }
   void record_unbounded_changes() override {
     if (driver.instance_file_) driver.instance_file_->record_unbounded_changes();
@@ -782,6 +782,8 @@ void Driver::check_for_interrupt(Lock& lock, TimePoint wait_start_time) {
       std::ranges::none_of(channels_, is_unreachable) || std::exchange(is_checking, true)) {
     return;
   }
+  // A signal handler may release the lock that guards this call.
+  get_write_fence(*core_options_.shared_state).unblock_callers();
   lock.unlock();
   const bool is_interrupted = check() != 0;
   is_checking = false;
