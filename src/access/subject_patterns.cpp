@@ -40,7 +40,11 @@ std::optional<std::string> find_attribute_defect(const std::string& attribute) {
   if (attribute.find_first_of("\";<>") != std::string::npos) {
     return "each of the characters \";<> needs a backslash";
   }
-  if (type.starts_with('*')) return std::nullopt;
+  const size_t wildcard = type.find('*');
+  if (wildcard == 0 ||
+      (wildcard != std::string::npos && is_attribute_type(type.substr(0, wildcard)))) {
+    return std::nullopt;
+  }
   if (separator == std::string::npos) return "each part needs the form TYPE=VALUE";
   if (type.find('*') != std::string::npos || is_attribute_type(type)) return std::nullopt;
   return fmt::format("{} is not the short name of an attribute type", type);

@@ -24,6 +24,8 @@ constexpr std::chrono::seconds kSyncInterval{1};
 constexpr size_t kRecoveryMarginSize = size_t{4} << 20;
 /// On a full disk, the rows of further records are erased, because checkpoints must hold each row.
 constexpr size_t kMaxUnwrittenSize = size_t{1} << 20;
+/// Unlike ENOSPC, this error ends when the store's pool returns its free blocks.
+constexpr std::errc kStoreNeedsSpace = std::errc::no_buffer_space;
 /// Up to here, changes go on: the pool takes the free space for a moment before each checkpoint.
 constexpr size_t kOutOfSpaceSize = kMaxUnwrittenSize / 2;
 
@@ -84,7 +86,7 @@ tl::expected<UniqueFd, std::error_code> append_text(const std::filesystem::path&
   UniqueFd file{open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600)};
   if (!file) return tl::make_unexpected(std::error_code{errno, std::generic_category()});
   if (!has_free_space(file, path.parent_path(), min_free_bytes + text.size())) {
-    return tl::make_unexpected(std::make_error_code(std::errc::no_space_on_device));
+    return tl::make_unexpected(std::make_error_code(kStoreNeedsSpace));
   }
   const off_t previous_size = lseek(file.get(), 0, SEEK_END);
   while (!text.empty()) {
@@ -205,14 +207,17 @@ void AuditLog::append_batch(const std::vector<Entry>& entries, UnsyncedFile& uns
     for (const auto& [id, line] : unwritten_lines_) earlier_text += line;
   }
   const auto attached = slot_.get_server();
-  auto file = append_text(path_, earlier_text + text,
-                          attached ? attached->store.get_space_usage().min_unallocated_bytes : 0);
+  const SpaceUsage store_space = attached ? attached->store.get_space_usage() : SpaceUsage{};
+  auto file = append_text(path_, earlier_text + text, store_space.min_unallocated_bytes);
   if (!file) {
-    retain_records(entries, file.error());
+    retain_records(entries, file.error(), store_space);
     lost_event_count_ += entries.size();
     if (entries.empty()) return;
     return spdlog::error("cannot append to the audit log {}: {}; the events are:\n{}",
-                         path_.native(), file.error().message(), text);
+                         path_.native(),
+                         file.error() == kStoreNeedsSpace ? "the store needs the free space"
+                                                          : file.error().message(),
+                         text);
   }
   // The previous file may have been rotated.
   if (unsynced.file && !is_same_file(unsynced.file, *file)) sync_file(std::exchange(unsynced, {}));
@@ -222,7 +227,7 @@ void AuditLog::append_batch(const std::vector<Entry>& entries, UnsyncedFile& uns
       unsynced.record_ids.push_back(id);
     unwritten_size_ = 0;
   }
-  if (unwritten_lines_.empty()) is_out_of_space_ = false;
+  if (unwritten_lines_.empty()) is_out_of_space_ = awaits_pool_ = false;
   for (const Entry& entry : entries) {
     if (const auto* record = std::get_if<AuditRecord>(&entry)) {
       unsynced.record_ids.push_back(record->id);
@@ -230,8 +235,11 @@ void AuditLog::append_batch(const std::vector<Entry>& entries, UnsyncedFile& uns
   }
 }
 
-void AuditLog::retain_records(const std::vector<Entry>& entries, std::error_code error) {
-  const bool lacks_space = error == std::errc::no_space_on_device;
+void AuditLog::retain_records(const std::vector<Entry>& entries, std::error_code error,
+                              const SpaceUsage& store_space) {
+  const bool awaits_pool = error == kStoreNeedsSpace && store_space.available_bytes > 0;
+  const bool lacks_space =
+      !awaits_pool && (error == kStoreNeedsSpace || error == std::errc::no_space_on_device);
   for (const Entry& entry : entries) {
     const auto* record = std::get_if<AuditRecord>(&entry);
     if (record == nullptr) continue;
@@ -243,6 +251,7 @@ void AuditLog::retain_records(const std::vector<Entry>& entries, std::error_code
     }
   }
   is_out_of_space_ = lacks_space && unwritten_size_ >= kOutOfSpaceSize;
+  awaits_pool_ = awaits_pool && unwritten_size_ >= kOutOfSpaceSize;
 }
 
 void AuditLog::sync_file(const UnsyncedFile& unsynced) {

@@ -47,7 +47,7 @@ class AuditLog {
   /// Events that were not written because the queue was full or the write failed.
   [[nodiscard]] uint64_t get_lost_event_count() const { return lost_event_count_; }
   /// While true, clients' changes must wait, so that the queue has room for their events.
-  [[nodiscard]] bool has_backlog() const { return has_backlog_; }
+  [[nodiscard]] bool has_backlog() const { return has_backlog_ || awaits_pool_; }
   /// Whether many records wait for disk space. Each takes more of it in the store meanwhile.
   [[nodiscard]] bool is_out_of_space() const { return is_out_of_space_; }
 
@@ -74,7 +74,8 @@ class AuditLog {
   /// Replaces `unsynced.file` with the file that it has written to.
   void append_batch(const std::vector<Entry>& entries, UnsyncedFile& unsynced);
   /// Keeps the records among `entries` for another attempt, as far as the store has room for them.
-  void retain_records(const std::vector<Entry>& entries, std::error_code error);
+  void retain_records(const std::vector<Entry>& entries, std::error_code error,
+                      const SpaceUsage& store_space);
   void sync_file(const UnsyncedFile& unsynced);
   std::string format_entry(const Entry& entry) const;
   /// Does nothing while no server is attached.
@@ -85,6 +86,8 @@ class AuditLog {
   std::atomic<uint64_t> lost_event_count_ = 0;
   std::atomic<bool> has_backlog_ = false;
   std::atomic<bool> is_out_of_space_ = false;
+  /// Many records wait for space that the store's pool has, and is going to return.
+  std::atomic<bool> awaits_pool_ = false;
   // Only for `writer_`.
   std::vector<uint64_t> synced_record_ids_;
   absl::btree_map<uint64_t, std::string> unwritten_lines_;  ///< By record ID.

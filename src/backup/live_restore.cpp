@@ -427,13 +427,28 @@ class LiveRestore {
     return make_io_error(IoErrorKind::kInvalid, "its links changed during the restore; repeat it");
   }
 
-  /// A journal that is not restored with its database would corrupt that.
+  /// Whether the source has a file that is not empty under `path` with `suffix`.
+  [[nodiscard]] bool has_source_data(std::string path, std::string_view suffix) const {
+    path.erase(path.find_last_not_of('/') + 1).append(suffix);
+    const auto components = resolve_view_path(source_, path);
+    return components &&
+           source_.get_metadata(components->back().file_id).value_or(FileMetadata{}).size > 0;
+  }
+
+  /// A database is consistent only with the journal that it had at the same time.
   IoResult<> check_sqlite_journals(Entry& entry) {
     if (entry.parent == nullptr || !is_sqlite_database(source_, entry.source)) return {};
     for (const std::string_view suffix : kSqliteJournalSuffixes) {
       const std::string name = entry.name + std::string{suffix};
       if (name.size() > NAME_MAX || planned_paths_.contains(entry.path + std::string{suffix}))
         continue;
+      if (entry.parent->is_ancestor && has_source_data(options_.source_path, suffix)) {
+        return make_io_error(
+            IoErrorKind::kInvalid,
+            "this SQLite database was in use, and is incomplete without {}{}; restore "
+            "its directory, perhaps with --to",
+            options_.source_path, suffix);
+      }
       const auto node = client_.lookup(entry.parent->node->handle, name);
       if (!node && get_errno(node.error()) == ENOENT) continue;
       RANGEFS_RETURN_IF_ERROR(convert_result(node));

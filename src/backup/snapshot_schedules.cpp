@@ -21,6 +21,7 @@ constexpr std::array<std::pair<char, int64_t>, 3> kUnits{
     {{'d', kSecondsPerDay}, {'h', 3600}, {'m', 60}}};
 /// Without colons, which Windows clients cannot show.
 constexpr const char* kTimeFormat = "%Y-%m-%dT%H%MZ";
+constexpr std::string_view kRepeatPrefix = "repeat-";
 
 std::string format_time(const char* format, int64_t seconds) {
   return absl::FormatTime(format, absl::FromUnixSeconds(seconds), absl::UTCTimeZone());
@@ -60,14 +61,15 @@ Schedules::const_iterator find_schedule(const Schedules& schedules, const std::s
   return std::ranges::find(schedules, name, [](const auto& entry) { return entry.row.name; });
 }
 
-/// The time in the name of one of the schedule's snapshots: NAME.TIME, or NAME.TIME.NUMBER if the
+/// The time in the name of one of the schedule's snapshots: NAME.TIME, or NAME.TIME.repeat-N if the
 /// clock has repeated that minute.
 std::optional<int64_t> parse_snapshot_name(const SnapshotScheduleRow& schedule,
                                            const std::string& name) {
   const std::vector<std::string> parts = absl::StrSplit(name, '.');
   if (uint32_t number = 0;
       parts[0] != schedule.name ||
-      !(parts.size() == 2 || (parts.size() == 3 && absl::SimpleAtoi(parts[2], &number)))) {
+      !(parts.size() == 2 || (parts.size() == 3 && parts[2].starts_with(kRepeatPrefix) &&
+                              absl::SimpleAtoi(parts[2].substr(kRepeatPrefix.size()), &number)))) {
     return std::nullopt;
   }
   return parse_time(kTimeFormat, parts[1]);
@@ -184,14 +186,12 @@ std::vector<std::string> run_snapshot_schedules(LogStore& store, SnapshotCreator
     // The name has the minute of the snapshot, which is later than `start` after an outage. A crash
     // can leave one of this interval already, as the last one.
     std::vector<std::string> names = list_own_snapshots(store, schedule);
-    const auto is_in_interval = [&](const std::string& name) {
-      return get_interval_start(schedule, *parse_snapshot_name(schedule, name)) == start;
-    };
-    if (names.empty() || !is_in_interval(names.back())) {
+    if (names.empty() ||
+        get_interval_start(schedule, *parse_snapshot_name(schedule, names.back())) != start) {
       const std::string first_name = schedule.name + "." + format_time(kTimeFormat, now);
       std::string name = first_name;
       for (size_t number = 2; std::ranges::find(names, name) != names.end(); ++number) {
-        name = fmt::format("{}.{}", first_name, number);
+        name = fmt::format("{}.{}{}", first_name, kRepeatPrefix, number);
       }
       // After `keep` was lowered, the store may have no room for another.
       delete_excess_snapshots(store, schedule, names);
@@ -202,8 +202,6 @@ std::vector<std::string> run_snapshot_schedules(LogStore& store, SnapshotCreator
         continue;
       }
     }
-    // An interval that the clock repeats replaces its own snapshot first, not an older one.
-    std::stable_partition(names.begin(), names.end() - 1, is_in_interval);
     delete_excess_snapshots(store, schedule, names);
     schedule.last_start_seconds = start;
     store.put_row(entry.key, schedule);

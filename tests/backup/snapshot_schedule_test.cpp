@@ -65,8 +65,9 @@ TEST_F(SnapshotScheduleTest, TakesOneSnapshotInEachIntervalAndKeepsTheNewest) {
 TEST_F(SnapshotScheduleTest, AWrongClockCostsOneSnapshot) {
   ASSERT_TRUE(set_schedule("hourly", "1h", "3"));
   for (const int64_t hour : {1, 2, 100000, 2}) run_at_hour(hour);
-  EXPECT_THAT(run_at_hour(3), ElementsAre("hourly.1981-05-29T1600Z", "hourly.1970-01-01T0200Z.2",
-                                          "hourly.1970-01-01T0300Z"));
+  EXPECT_THAT(run_at_hour(3),
+              ElementsAre("hourly.1981-05-29T1600Z", "hourly.1970-01-01T0200Z.repeat-2",
+                          "hourly.1970-01-01T0300Z"));
 }
 
 TEST_F(SnapshotScheduleTest, RefusesBadSchedules) {

@@ -1147,7 +1147,9 @@ TEST_F(KernelFenceTest, EndsAtARebootButNotWhenLinuxPurgesItsState) {
   advance_time(kLease + 1s);
   ++kernel_->verifier[0];
   EXPECT_EQ(reconnect_and_change(), Status::kOk);
-  for (const FenceReport& fence : server->list_fences()) EXPECT_EQ(fence.client.client_id, 0);
+  const std::vector<FenceReport> fences = server->list_fences();
+  ASSERT_EQ(fences.size(), 1) << "that of the earlier boot";
+  EXPECT_EQ(fences[0].client.client_id, 0);
 }
 
 TEST_F(KernelFenceTest, OutlastsAMountFromAnotherNetworkNamespace) {

@@ -26,7 +26,8 @@ bool DeletionRecords::is_in_snapshot(FileId file_id, LogPosition max_position) c
 }
 
 void DeletionRecords::encode_deletion(const FileMetadata& file, const FileMetadata& directory,
-                                      std::string_view name, OperationWriter& operations) const {
+                                      std::string_view name, bool has_space,
+                                      OperationWriter& operations) const {
   if (!is_in_snapshot(file.file_id, UINT64_MAX)) return;
   DeletionPathRow path{.snapshot_position = state_.snapshots.rbegin()->first};
   for (FileMetadata ancestor = directory;;
@@ -42,9 +43,11 @@ void DeletionRecords::encode_deletion(const FileMetadata& file, const FileMetada
     return false;
   });
   std::string encoded = encode_value(path);
-  // Too deep for one mutation. Only the file's owner can then read its copies.
-  if (encoded.size() > log_.get_file().get_max_write_size() / 2) {
-    encoded = encode_value(DeletionPathRow{path.snapshot_position, "", {{{S_IXUSR, file.uid}}}});
+  DeletedFileRow row{path.snapshot_position, 0, std::string{name}, {get_security(file)}};
+  if (!has_space || encoded.size() > log_.get_file().get_max_write_size() / 2) {
+    encoded = encode_value(DeletionPathRow{path.snapshot_position});
+    row = {.snapshot_position = path.snapshot_position,
+           .security = {{file.mode & S_IRWXU, file.uid}}};
   }
   uint64_t path_id = compute_checksum(encoded);
   for (;; ++path_id) {
@@ -53,9 +56,8 @@ void DeletionRecords::encode_deletion(const FileMetadata& file, const FileMetada
     if (stored == nullptr) operations.put_row(key, encoded);
     if (stored == nullptr || *stored == encoded) break;
   }
-  operations.put_value(
-      make_row_key<DeletedFileRow>({file.file_id}),
-      DeletedFileRow{path.snapshot_position, path_id, std::string{name}, {get_security(file)}});
+  row.path_id = path_id;
+  operations.put_value(make_row_key<DeletedFileRow>({file.file_id}), row);
 }
 
 void DeletionRecords::start_thread() {

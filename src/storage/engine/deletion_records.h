@@ -14,9 +14,10 @@ class DeletionRecords {
   /// The references must outlive the object. `state` holds the checkpoint that `applied` holds.
   DeletionRecords(LogWriter& log, StoreState& state, const AppliedState& applied);
 
-  /// Call with the log's lock when `file` loses its last name, `name` in `directory`.
+  /// Call with the log's lock when `file` loses its last name, `name` in `directory`. Without
+  /// `has_space` the rows are small, and admit only the file's owner.
   void encode_deletion(const FileMetadata& file, const FileMetadata& directory,
-                       std::string_view name, OperationWriter& operations) const;
+                       std::string_view name, bool has_space, OperationWriter& operations) const;
 
   /// Runs the steps on a thread of its own, which the destructor joins.
   void start_thread();

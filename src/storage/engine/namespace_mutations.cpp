@@ -54,7 +54,11 @@ StoreResult<FileMetadata> LogStoreImpl::check_removable(FileId file_id) const {
 void LogStoreImpl::unlink_file(const Lock& lock, Timestamp now, FileMetadata file,
                                FileMetadata& directory, std::string_view name) {
   if (is_directory(file) || file.link_count == 1) {
-    deletion_records_->encode_deletion(file, directory, name, operations_);
+    const size_t previous_size = operations_.get_bytes().size();
+    deletion_records_->encode_deletion(file, directory, name,
+                                       !pipeline_->get_space().is_overcommitted(), operations_);
+    if (const size_t size = operations_.get_bytes().size() - previous_size)
+      count_pending_row(lock, size);
   }
   if (is_directory(file)) --directory.link_count;
   --file.link_count;
