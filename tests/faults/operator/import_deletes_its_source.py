@@ -3,8 +3,10 @@
 
 The files are staged on the data disk, in a subdirectory of the data directory. The store takes the
 name `data` for the remains of format version 1. --control names the subdirectory `staging`.
+With --serve nothing is imported: the server only starts and stops.
 """
 import os
+import sys
 
 from operator_harness import IS_CONTROL, Server, run_scenario, write_file
 
@@ -20,7 +22,10 @@ def check_source(workspace):
     write_file(source_directory + "/0-journal", b"j" * (100 << 20))
     for name in NAMES:
         write_file(f"{source_directory}/{name}", b"balance")
-    status = server.run_command("import", source_directory).returncode
+    if "--serve" in sys.argv:
+        status = server.start().stop()
+    else:
+        status = server.run_command("import", source_directory).returncode
     source_names = NAMES & set(os.listdir(source_directory))
     output_directory = workspace.get_path("output")
     server.run_command("export", output_directory, check=True)
