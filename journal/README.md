@@ -226,6 +226,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A blocked account lookup kept a withdrawn membership in force](bugs/access/blocked-lookup-kept-withdrawn-groups.md)
 - [Four gaps in the checks of certificates](bugs/access/certificate-check-gaps.md)
 - [A file appeared after its directory's restriction had returned](bugs/access/creation-followed-a-restriction.md)
+- [A delegation that was granted during a rename escaped `paths`](bugs/access/delegation-escaped-a-rename.md)
 - [A client evicted a kernel client by its owner string](bugs/access/eviction-by-owner-string.md)
 - [Execute permission let a user read a snapshot after `chmod go-r` (48.3)](bugs/access/execute-permission-exposed-a-snapshot.md)
 - [A forbidden primary group became group 65534](bugs/access/forbidden-group-became-nogroup.md)
@@ -263,6 +264,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Health was ok on a stalled disk](bugs/admin/health-ignores-stalled-disk.md)
 - [`admin locks` named the holder's parent (6.15)](bugs/admin/lock-named-after-the-parent.md)
 - [The monitor buffered any request, and six slow peers blocked it](bugs/admin/monitor-requests-without-bounds.md)
+- [Renames got ENOSPC while the pool had free space](bugs/admin/renames-refused-with-free-space.md)
 - [`recall` and `locks` on a symbolic link reported success](bugs/admin/symbolic-link-matched-no-file.md)
 - [Zero-padded numbers were read as octal](bugs/admin/zero-padded-numbers-were-octal.md)
 
@@ -334,6 +336,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A repeated restore left directories private to root](bugs/backup/restore-leaves-private-parents.md)
 - [A restore misjudged the space that it needs (6.39)](bugs/backup/restore-misjudged-its-space.md)
 - [A restore omitted a name in a tree with a quota (41.6)](bugs/backup/restore-omitted-a-link-in-a-quota-tree.md)
+- [A restore of a SQLite database alone omitted its journal](bugs/backup/restore-omitted-a-sqlite-journal.md)
 - [A restore could not recreate an entry named `.snapshot` (48.2)](bugs/backup/restore-omitted-an-entry-named-snapshot.md)
 - [A restore on a full disk destroyed files](bugs/backup/restore-on-full-disk.md)
 - [A restore created files that no client can reach](bugs/backup/restore-outside-volume.md)
@@ -361,7 +364,9 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A chain of callbacks overflowed the stack (61.8)](bugs/client/callback-chain-overflowed-stack.md)
 - [A chain of callbacks kept the background thread from its sockets (61.7)](bugs/client/callback-chain-starved-client.md)
 - [Without a boot ID, a cloned disk proved a live program dead (61.3)](bugs/client/cloned-disk-without-boot-id.md)
+- [After Ctrl-C, `Client.close` hid a lost write (75.4)](bugs/client/close-after-interrupt-hid-lost-write.md)
 - [A close discarded the write of an earlier `write_and_unlock_async` (61.2)](bugs/client/close-discarded-write-and-unlock.md)
+- [A closed `Client` kept a killed program's locks for the lease (75.3)](bugs/client/closed-client-delayed-release.md)
 - [`copy_async` gave `EOPNOTSUPP` during a recovery (61.16)](bugs/client/copy-unsupported-during-recovery.md)
 - [A C++ program of 0.3.0 loaded the changed library and crashed (11.10)](bugs/client/cpp-symbol-version.md)
 - [Ctrl-C did not end a Python call during an outage (4.6)](bugs/client/ctrl-c-ignored-in-python-write.md)
@@ -380,6 +385,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Local grants after a revocation (2.18): no fix exists](bugs/client/grants-without-a-valid-clock.md)
 - [A handoff past the stateid limit lost its locks (60.8)](bugs/client/idle-owners-refused-transfer.md)
 - [In Python, an interrupted `lock` left its lock held (61.12)](bugs/client/interrupted-python-lock-stayed-held.md)
+- [A program that was killed in a lock wait kept its locks for a second (75.2)](bugs/client/killed-waiter-kept-its-locks.md)
 - [`kLeaseRestored` came from a group without the lock (71.8)](bugs/client/lease-restored-by-another-group.md)
 - [A library client waited for its own lease after a change of address](bugs/client/library-client-waited-after-address-change.md)
 - [Smaller faults of the library, from the testers' leads](bugs/client/library-leads.md)
@@ -400,8 +406,10 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A refused write left a hole (61.11)](bugs/client/refused-write-left-hole.md)
 - [After a restore, a file that was open for writing could not be read for a lease (12.13)](bugs/client/reopen-for-writing-blocked-reads.md)
 - [A killed program's second `Client` was not fenced (61.4)](bugs/client/second-client-was-not-fenced.md)
+- [A second open stranded a waiting `open_and_lock` (75.1)](bugs/client/second-open-stranded-waiter.md)
 - [`shut_down` waited for a connection attempt (61.18)](bugs/client/shutdown-waited-for-connection-attempt.md)
 - [`shut_down` waited for a lease, or for ever](bugs/client/shutdown-without-progress.md)
+- [A signal handler's unlock overtook the write that it interrupted (75.5, 75.6)](bugs/client/signal-handler-unlock-overtook-write.md)
 - [Each stalled connection was replaced later than the previous one](bugs/client/silence-timeout-growth.md)
 - [A host name's second address was never tried (11.1)](bugs/client/silent-first-address.md)
 - [Thousands of waiters for one record stalled their client (61.14)](bugs/client/thousands-of-waiters-in-one-client.md)
@@ -453,6 +461,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A reload returned before another server had its rules](bugs/cluster/reload-preceded-the-copy-of-its-rules.md)
 - [A replaced primary edited the volume map (8.11, fixed)](bugs/cluster/replaced-primary-edited-the-volume-map.md)
 - [A restore of etcd ended a kernel client's fence in the other groups (63.8)](bugs/cluster/restored-etcd-ended-a-fence.md)
+- [A restored etcd brings back the earlier permissions above a volume (open)](bugs/cluster/restored-etcd-returns-parent-permissions.md)
 - [A restored group passed a kernel client's lock on without a fence (63.9)](bugs/cluster/restored-group-fenced-no-kernel-client.md)
 - [A restore recreated a volume's root as a plain directory (6.41)](bugs/cluster/restored-volume-root-was-a-plain-directory.md)
 - [After a switchover of the root group, unlocks waited for unrelated groups (43.4)](bugs/cluster/root-switchover-forgot-host-lists.md)
@@ -785,6 +794,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Deleting the snapshots did not end a history's damage](bugs/storage/damaged-history-remedy-failed.md)
 - [One failed read leaked a deleted snapshot's space](bugs/storage/deleted-snapshot-kept-space.md)
 - [A file that was deleted during a read outage kept its space (5.20)](bugs/storage/deletion-in-read-outage-kept-space.md)
+- [The records of deleted files filled the disk](bugs/storage/deletion-records-filled-the-disk.md)
 - [Overwrites on a nearly full disk got ENOSPC for a few milliseconds](bugs/storage/discarded-tail-counted-as-used.md)
 - [A failed write of the log mark's copy was ignored (12.8)](bugs/storage/failed-mark-write-was-ignored.md)
 - [A rollback that 1,024 starts followed was not detected (E22)](bugs/storage/failed-starts-hid-a-rollback.md)

@@ -27,3 +27,8 @@ took 456 µs instead of 16 on a busy host, for all programs, so that was undone.
 `invalidate_complete_folio2` ignores pins. The mount sees neither the read nor the later store into the dropped page.
 
 The forced case now reads four records in one thread. With one record, it passed on a mount that protected only a thread's first read.
+
+**Review.** A second model checked the claim that this has no fix, by reading, and found it too wide. The test calls `mmap` once, before its reads, so
+what drops its pages is the mount's own invalidation at another process's lock. Untried: spare every page under a local exclusive lock, and update
+other clients' bytes in it with `FUSE_NOTIFY_STORE`. That would leave unlocked reads and a concurrent `mmap`. For `syncfs`, later kernels offer
+`FUSE_HAS_SYNCFS`, at the price that a stopped mount blocks `sync`.

@@ -88,7 +88,7 @@ void adopt_connection_access(ServerState& server, const std::shared_ptr<Client>&
       with_previous_paths == *previous ? AccessReview::kForbiddenPaths : AccessReview::kAllPaths);
 }
 
-void review_reclaimed_file(Compound& compound) {
+void review_current_file(Compound& compound) {
   if (compound.has_full_access) return;
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   recall_above_level(*compound.context, *file, compound.get_client(),

@@ -16,8 +16,9 @@ void schedule_access_review(ServerState& server, const std::shared_ptr<Client>& 
 void adopt_connection_access(ServerState& server, const std::shared_ptr<Client>& client,
                              const Connection& connection);
 
-/// Call it after a reclaim on the current file, which needs no rights. No mutex may be held.
-void review_reclaimed_file(Compound& compound);
+/// Call it after a reclaim on the current file, which needs no rights, and after a grant, before
+/// which a rename can have ended them. No mutex may be held.
+void review_current_file(Compound& compound);
 
 /// Call it after the entry `name` of the directory has stopped naming `file`. Requires the
 /// namespace mutex and the file's mutex.

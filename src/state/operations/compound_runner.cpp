@@ -47,7 +47,9 @@ Status decode_and_execute(Compound& compound, XdrReader& reader, bool needs_file
   if (is_reclaim(args)) status = guard.check_reclaim(Args::kOp, status);
   if (needs_file) require_durable_inputs(compound, Args::kOp, file_id, type, status);
   if (status != Status::kOk) record_if_refused(compound, Args::kOp, status, get_entry_name(args));
-  if (status == Status::kOk && is_reclaim(args)) review_reclaimed_file(compound);
+  constexpr bool kMayDelegate = Args::kOp == Op::kOpen || Args::kOp == Op::kWantDelegation ||
+                                Args::kOp == Op::kRangeGet || Args::kOp == Op::kWindowGet;
+  if (status == Status::kOk && (kMayDelegate || is_reclaim(args))) review_current_file(compound);
   if (status != Status::kOk && status != kSuspended && status != Status::kDelay &&
       is_reclaim(args)) {
     compound.get_server().observer.record_refused_reclaim(
