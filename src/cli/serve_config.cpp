@@ -15,6 +15,7 @@
 #include "cli/decimal_option.h"
 #include "cli/serve_settings.h"
 #include "cluster/rule_publication.h"
+#include "mount/mountpoint.h"
 
 namespace rangefs {
 namespace {
@@ -30,6 +31,22 @@ constexpr std::array<std::string_view, 10> kReloadedKeys{
 struct ConfigError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
+
+/// A ".." can lead through the mountpoint, whose mount answers only once it has reached the data
+/// directory. So no ".." is looked up. Other symbolic links stay in the path.
+fs::path resolve_parent_components(const fs::path& path) {
+  fs::path resolved_path;
+  for (const fs::path& component : path) {
+    if (component == "..") {
+      if (const auto directory = mount::resolve_mountpoint(resolved_path)) {
+        resolved_path = directory->parent_path();
+        continue;
+      }
+    }
+    if (component != ".") resolved_path /= component;
+  }
+  return resolved_path;
+}
 
 std::string get_option_name(std::string_view key) {
   return "--" + absl::StrReplaceAll(std::string(key), {{"_", "-"}});
@@ -184,7 +201,10 @@ class ConfigLoader {
     if (!settings_.store_id_file.empty()) {
       config.store_id_file = fs::absolute(settings_.store_id_file);
     }
-    if (!settings_.mount.empty()) config.mountpoint = fs::absolute(settings_.mount);
+    if (!settings_.mount.empty()) {
+      config.mountpoint = resolve_parent_components(fs::absolute(settings_.mount));
+      config.data_directory = resolve_parent_components(config.data_directory);
+    }
     config.mount_allows_shared_mappings = settings_.mount_shared_mappings;
     if (!settings_.monitor.empty()) {
       config.monitor = unwrap("monitor", parse_endpoint(settings_.monitor));

@@ -180,6 +180,25 @@ TEST_F(CacheCoherenceTest, GrantWaitsForTheSizeOfAnotherProcessesFile) {
   EXPECT_EQ(kernel.sizes[2], 100);
 }
 
+TEST_F(CacheCoherenceTest, OnlyALaterFinishedTruncationSupersedesAStaleSize) {
+  const auto journal = open_file(2, kUserId);
+  const auto guard = open_file(3, kBystanderId);
+  scheduler.blocked_queue_ids = {journal->node_id};
+  coherence_.begin_attribute_change(*journal, /*is_truncation=*/true);
+  server.change_file(*journal, 100);
+  const Outcome outcome = grant_lock(guard, kBystanderId);
+  scheduler.advance_time(2s);
+  coherence_.record_truncation(*journal);
+  coherence_.begin_attribute_change(*journal, /*is_truncation=*/true);  // This one fails.
+  coherence_.begin_attribute_change(*journal, /*is_truncation=*/true);
+  coherence_.record_truncation(*journal);
+  scheduler.advance_time(2s);
+  EXPECT_EQ(*outcome, std::nullopt);
+  coherence_.begin_attribute_change(*journal, /*is_truncation=*/false);
+  scheduler.advance_time();
+  EXPECT_EQ(*outcome, 0);
+}
+
 TEST_F(CacheCoherenceTest, GrantDoesNotWaitForASizeOfAnotherGroupThatIsDown) {
   const auto journal = open_file(2, kUserId, /*group_index=*/1);
   const auto guard = open_file(3, kBystanderId);

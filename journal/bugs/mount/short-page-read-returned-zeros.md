@@ -5,7 +5,7 @@
 **Cause:** The kernel fills a short page read with zeros and lowers its size. It omits the second step if any attributes have arrived during the read.
 
 **Fix:** If the kernel's size may exceed the end of a short read, the mount reads that size before it replies. While it is larger, the mount reports the current size and repeats the read.
-Nothing waits for that report: the kernel takes the size, and then waits for the very pages that the read has locked. After 14 repetitions in 16 s, the read fails.
+Nothing waits for that report: the kernel takes the size, and then waits for the very pages that the read has locked. After 14 repetitions in 16 s, the read fails. That [deadlocked with a local truncation](short-page-read-blocked-truncation.md).
 
 **Rejected:** Failing the read gives SIGBUS or `EIO` for bytes that exist. An ordinary refresh would wait for the read, which would wait for it.
 

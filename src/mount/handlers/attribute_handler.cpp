@@ -45,6 +45,7 @@ bool may_be_rollback(fuse_req_t request, const Inode& inode,
 
 void record_truncation(CacheCoherence& coherence, Inode& inode, uint64_t size) {
   inode.kernel_size.record_truncation(size);
+  coherence.record_truncation(inode);
   inode.wal_index_memory.truncate_bytes(size);
   if (inode.is_mapped) inode.mapped_file->clear_failures(size);
   // Another client can have extended the file since.
@@ -306,6 +307,7 @@ void AttributeHandler::set_attributes(fuse_req_t request, fuse_ino_t node_id, st
                                    changes.size.value_or(0));
   inode.resize_start_time = BootClock::now();
   inode.kernel_size.set_resizing(changes.size.has_value());
+  coherence_.begin_attribute_change(inode, changes.size.has_value());
   const auto callback = [=, this, &inode](client::Result<client::Attributes> result) {
     inode.kernel_size.set_resizing(false);
     const auto attributes = substitute_if_removed(inode, std::move(result), changes);

@@ -9,6 +9,9 @@ namespace {
 /// The delay doubles with each attempt, to 16 s in all.
 constexpr Duration kFirstRetryDelay = std::chrono::milliseconds{1};
 constexpr int kMaxRetryCount = 14;
+/// One report can also be lost to a reply that overtakes it.
+constexpr int kMaxIgnoredReportCount = 2;
+constexpr int kMaxRetryCountDuringResize = 5;
 constexpr Duration kFirstExclusionDelay = std::chrono::milliseconds{250};
 
 }  // namespace
@@ -28,6 +31,8 @@ struct PageReadHandler::PageRead {
   uint64_t pending_id = 0;  ///< In the file's PendingPageReads.
   std::stop_token stop_token;
   int retry_count = 0;
+  /// Reports of the size that returned while a truncation, fallocate or copy may have been running.
+  int ignored_report_count = 0;
   /// A repetition can be excluded only after this long, so that drops cannot starve the read.
   Duration exclusion_delay = kFirstExclusionDelay;
 };
@@ -82,17 +87,25 @@ void PageReadHandler::finish_read(const std::shared_ptr<PageRead>& read,
 }
 
 // The kernel fills the rest of the pages with zeros. It also lowers its size to the end of the
-// data, but not if any attributes have arrived during the read.
+// data, but not if any attributes have arrived during the read. During a truncation, fallocate or
+// copy it takes no size at all, and after their reply those calls wait for the read's pages.
 void PageReadHandler::confirm_short_read(const std::shared_ptr<PageRead>& read, size_t read_size) {
   const auto retry = [=, this] {
-    if (read->retry_count == kMaxRetryCount)
-      return reply_read(read,
-                        tl::make_unexpected(client::Error{.code = client::ErrorCode::kTimedOut}));
+    if (read_size == 0 && read->inode->kernel_size.is_resizing()) {
+      // That call does not wait for the pages yet, and its result can make them exist.
+      read->ignored_report_count = 0;
+      read->retry_count = std::min(read->retry_count, kMaxRetryCountDuringResize);
+    }
+    if (read->retry_count == kMaxRetryCount || read->ignored_report_count >= kMaxIgnoredReportCount)
+      return reply_unconfirmed_read(read, read_size);
     // This task can wait for the read's pages, so nothing waits for it.
     scheduler_.submit_task(
         get_size_queue_id(read->inode->node_id, ++last_queue_serial_),
         [=, this] { return services_.kernel_cache.report_size(*read->inode); },
-        [](bool /*is_reported*/) {});
+        [=, this](bool /*is_reported*/) {
+          if (!read->inode->kernel_size.may_be_resizing()) return;
+          client_.call_after({}, [read] { ++read->ignored_report_count; });
+        });
     client_.call_after(kFirstRetryDelay * (1 << read->retry_count++),
                        [=, this] { start_read(read); });
   };
@@ -105,6 +118,15 @@ void PageReadHandler::confirm_short_read(const std::shared_ptr<PageRead>& read, 
       [=, this](bool is_confirmed) {
         client_.call_after({}, [=, this] { is_confirmed ? reply_read(read, read_size) : retry(); });
       });
+}
+
+// A local disk too can show zeros in the rest of the last page. A larger read is a readahead, which
+// the kernel repeats page by page if it fails.
+void PageReadHandler::reply_unconfirmed_read(const std::shared_ptr<PageRead>& read,
+                                             size_t read_size) {
+  if (read_size > 0 && std::cmp_less_equal(read->size, getpagesize()))
+    return reply_read(read, read_size);
+  reply_read(read, tl::make_unexpected(client::Error{.code = client::ErrorCode::kTimedOut}));
 }
 
 void PageReadHandler::reply_read(const std::shared_ptr<PageRead>& read,

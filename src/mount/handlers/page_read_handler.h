@@ -22,6 +22,8 @@ class PageReadHandler {
   void finish_read(const std::shared_ptr<PageRead>& read, const client::Result<size_t>& read_size);
   /// Repeats the read until the kernel's size does not exceed the end of its data.
   void confirm_short_read(const std::shared_ptr<PageRead>& read, size_t read_size);
+  /// For a short read whose end the kernel does not take as its size.
+  void reply_unconfirmed_read(const std::shared_ptr<PageRead>& read, size_t read_size);
   /// Repeats the read instead if a drop of the file's pages has excluded it.
   void reply_read(const std::shared_ptr<PageRead>& read, const client::Result<size_t>& read_size);
   /// First makes sure that the server reports changes of the file.

@@ -103,6 +103,51 @@ void CacheCoherence::record_locked_request(Inode& inode, const client::File& fil
   if (inode.kernel_size.has_unfinished_call()) start_refresh(inode);
 }
 
+std::vector<CacheCoherence::UpdatePointer> CacheCoherence::list_size_updates(const Inode& inode) {
+  const auto is_listed = [&](const UpdatePointer& running) {
+    return running->update.file.inode.get() == &inode && running->is_size_stale &&
+           !running->is_finished;
+  };
+  std::vector<UpdatePointer> updates;
+  std::ranges::copy_if(slow_updates_, std::back_inserter(updates), is_listed);
+  if (const auto group = groups_.find(inode.handle.group_index); group != groups_.end()) {
+    for (const UpdatePointer& running : group->second.awaited_updates) {
+      if (is_listed(running) && !slow_updates_.contains(running)) updates.push_back(running);
+    }
+  }
+  return updates;
+}
+
+void CacheCoherence::begin_attribute_change(const Inode& inode, bool is_truncation) {
+  std::vector<UpdatePointer> superseded_updates;
+  std::unique_lock lock(mutex_);
+  for (const UpdatePointer& running : list_size_updates(inode)) {
+    if (running->truncation_state == TruncationState::kAnswered) {
+      superseded_updates.push_back(running);
+    } else {
+      running->truncation_state = is_truncation ? TruncationState::kSent : TruncationState::kNone;
+    }
+  }
+  lock.unlock();
+  for (const UpdatePointer& running : superseded_updates) {
+    if (!inode.is_mapped) {
+      finish_update(running, /*is_done=*/true);
+      continue;
+    }
+    record_progress(running, [&] {
+      if (std::exchange(running->is_size_stale, false)) running->are_pages_stale = true;
+    });
+  }
+}
+
+void CacheCoherence::record_truncation(const Inode& inode) {
+  const std::lock_guard lock(mutex_);
+  for (const UpdatePointer& running : list_size_updates(inode)) {
+    if (running->truncation_state == TruncationState::kSent)
+      running->truncation_state = TruncationState::kAnswered;
+  }
+}
+
 bool CacheCoherence::refresh_file(Inode& inode, const Completion& barrier_waiter,
                                   const Completion& size_waiter) {
   std::unique_lock lock(mutex_);
@@ -683,12 +728,14 @@ void CacheCoherence::start_attempt(const UpdatePointer& running, int deferral_co
         running, deferral_count < kMaxDeferralCount ? &is_deferred : nullptr, is_applied);
     if (running->update.has_stale_size) start_barrier(*inode);
     const std::lock_guard lock(mutex_);
-    // A file needs only one deferred update, unless a writer or grants may wait for this one.
+    // A file needs only one deferred update, unless a writer or grants may wait for this one, or
+    // a truncation that can be older than this one will supersede the other.
     running->is_deferred =
         is_deferred &&
         (slow_updates_.contains(running) || running->update.has_waiting_writer ||
          std::none_of(slow_updates_.begin(), slow_updates_.end(), [&](const UpdatePointer& other) {
-           return other->is_deferred && other->is_size_stale && other->update.file.inode == inode;
+           return other->is_deferred && other->is_size_stale && other->update.file.inode == inode &&
+                  other->truncation_state == TruncationState::kNone;
          }));
     return is_done;
   };

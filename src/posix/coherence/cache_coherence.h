@@ -46,6 +46,11 @@ class CacheCoherence {
   /// Call for a request that is sent under the inode's lock. It extends `file` without data up to
   /// `gap_end_offset`, if that is past its end.
   void record_locked_request(Inode& inode, const client::File& file, uint64_t gap_end_offset);
+  /// Call before each SETATTR is sent, and the other one before the reply to a truncation that has
+  /// succeeded. That size supersedes all changes that were reported before its request, and the
+  /// next SETATTR shows that the kernel has it.
+  void begin_attribute_change(const Inode& inode, bool is_truncation);
+  void record_truncation(const Inode& inode);
 
   /// Gives the kernel the current size and permissions of an open file, and drops its pages. Must
   /// be a task in that file's queue. `barrier_waiter` is kept until the earlier sizes no longer
@@ -110,6 +115,8 @@ class CacheCoherence {
     bool has_waiting_writer = false;
     TimePoint creation_time{};  ///< Set when it starts to run.
   };
+  /// Of a local truncation that began after an update.
+  enum class TruncationState : uint8_t { kNone, kSent, kAnswered };
   /// Guarded by `mutex_`.
   struct RunningUpdate {
     const Update update;
@@ -127,6 +134,7 @@ class CacheCoherence {
     bool is_monitored = false;
     bool has_extra_refresh = false;              ///< One from `monitor_update` is pending.
     std::optional<uint64_t> bypassed_read_id{};  ///< Of the last drop from `monitor_update`.
+    TruncationState truncation_state = TruncationState::kNone;
   };
   using UpdatePointer = std::shared_ptr<RunningUpdate>;
   /// The open files of one replica group, and its rounds, of which one runs at a time.
@@ -209,6 +217,8 @@ class CacheCoherence {
   /// Call after an update that ran under the inode's lock from `start_time`. No call can undo it,
   /// so it serves all earlier updates, which can arrive faster than each could get that lock.
   void finish_slow_updates(const Inode& inode, TimePoint start_time);
+  /// The updates of the size of `inode` that are slow or that a writer awaits. Requires `mutex_`.
+  [[nodiscard]] std::vector<UpdatePointer> list_size_updates(const Inode& inode);
   [[nodiscard]] bool is_update_finished(const UpdatePointer& running);
   /// Any process can rely on a lock, so its grant waits while a slow update is stale. It waits for
   /// the rest of those updates, and for barriers, only if the locker uses their files.
