@@ -490,6 +490,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Any close outside the PID namespace ended the fence](bugs/mount/close-outside-the-pid-namespace-ended-the-fence.md)
 - [A close or unlock succeeded without its commit](bugs/mount/close-without-commit.md)
 - [A copy under a lock lacked the previous holder's append (62.4)](bugs/mount/copy-under-lock-missed-append.md)
+- [`serve --mount` hung if the data directory's path led through the mountpoint (73.2)](bugs/mount/data-directory-through-mountpoint.md)
 - [A live directory looked empty after an `rmdir` race](bugs/mount/dead-inode-of-a-live-directory.md)
 - [`EDEADLK` although a child could unlock a shared description (4.8)](bugs/mount/deadlock-with-a-shared-description.md)
 - [`EDEADLK` although a child would release the lock](bugs/mount/deadlock-with-inherited-lock.md)
@@ -600,6 +601,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [`serve --mount` was ready before its mount (71.2)](bugs/mount/server-was-ready-before-its-mount.md)
 - [A shared lock failed for another process's refused stores (45.1)](bugs/mount/shared-lock-reports-refused-stores.md)
 - [A sharer with a second descriptor passed the fence](bugs/mount/sharer-with-a-second-descriptor-passed-the-fence.md)
+- [A short page read and a local truncation waited for each other (73.1)](bugs/mount/short-page-read-blocked-truncation.md)
 - [`sendfile` returned zeros that the file never had (62.6)](bugs/mount/short-page-read-returned-zeros.md)
 - [SIGINT left an unused mount in place](bugs/mount/sigint-left-an-unused-mount.md)
 - [SIGINT to `serve --mount` unmounted the operator's file system (62.15)](bugs/mount/sigint-unmounted-other-file-system.md)
@@ -611,6 +613,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [SIGTERM of a busy mount exposed the local directory (62.1)](bugs/mount/terminated-mount-exposed-local-directory.md)
 - [An interval timer starved a free lock and a downgrade (62.18, 62.19)](bugs/mount/timer-signals-starved-locks.md)
 - [An open with O_TRUNC truncated after its lock had passed on (16.2)](bugs/mount/truncating-open-pending-at-lock-loss.md)
+- [Truncations on two mounts delayed unrelated locks for seconds (73.3)](bugs/mount/truncations-delayed-unrelated-locks.md)
 - [An `unlink` behind a new write blocked its directory](bugs/mount/unlink-behind-a-new-write.md)
 - [`unlink` of a file that another client keeps recreating gave `ESTALE` (62.22)](bugs/mount/unlink-of-recreated-file-gave-estale.md)
 - [An unlock queued behind another process's page drop (43.2, fixed)](bugs/mount/unlock-queued-behind-a-page-drop.md)
