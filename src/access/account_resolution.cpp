@@ -7,14 +7,19 @@
 namespace rangefs {
 namespace {
 
-using IdFinder = std::optional<uint32_t> (*)(const std::string&);
+using IdFinder = std::function<std::optional<uint32_t>(const std::string&)>;
+
+struct IdFinders {
+  IdFinder find_user = find_user_id;
+  IdFinder find_group = find_group_id;
+};
 
 std::string describe_unknown_account(std::string_view key, const std::string& name) {
   return fmt::format("{}: \"{}\" is not in the user database of this host", key, name);
 }
 
 std::set<uint32_t> find_known_ids(std::string_view key, const std::vector<std::string>& names,
-                                  IdFinder find_id, std::vector<std::string>& warnings) {
+                                  const IdFinder& find_id, std::vector<std::string>& warnings) {
   std::set<uint32_t> ids;
   for (const std::string& name : names) {
     if (const auto id = find_id(name)) {
@@ -28,13 +33,14 @@ std::set<uint32_t> find_known_ids(std::string_view key, const std::vector<std::s
 
 /// Fails if any part is unknown: an identity without one of its groups can have more access, such
 /// as to a file with mode 0604.
-tl::expected<UserIdentity, std::string> find_mapped_user(const RuleAccounts& accounts) {
-  const auto uid = find_user_id(accounts.mapped_user);
+tl::expected<UserIdentity, std::string> find_mapped_user(const RuleAccounts& accounts,
+                                                         const IdFinders& finders) {
+  const auto uid = finders.find_user(accounts.mapped_user);
   if (!uid)
     return tl::make_unexpected(describe_unknown_account("map_to_user", accounts.mapped_user));
   UserIdentity user{.uid = *uid};
   for (const std::string& name : accounts.mapped_groups) {
-    const auto gid = find_group_id(name);
+    const auto gid = finders.find_group(name);
     if (!gid) return tl::make_unexpected(describe_unknown_account("map_to_groups", name));
     user.groups.push_back(*gid);
   }
@@ -46,19 +52,19 @@ tl::expected<UserIdentity, std::string> find_mapped_user(const RuleAccounts& acc
 }
 
 void resolve_rule(const RuleAccounts& accounts, ClientAccess& access,
-                  std::vector<std::string>& warnings) {
+                  std::vector<std::string>& warnings, const IdFinders& finders = {}) {
   const auto add_ids = [&](std::optional<IdSet>& ids, std::string_view key,
-                           const std::vector<std::string>& names, IdFinder find_id) {
+                           const std::vector<std::string>& names, const IdFinder& find_id) {
     if (!ids) return;
     const std::string setting = fmt::format("{}: {}", accounts.origin, key);
     for (const uint32_t id : find_known_ids(setting, names, find_id, warnings)) {
       ids->ranges.emplace_back(id, id);
     }
   };
-  add_ids(access.users, "users", accounts.users, find_user_id);
-  add_ids(access.groups, "groups", accounts.groups, find_group_id);
+  add_ids(access.users, "users", accounts.users, finders.find_user);
+  add_ids(access.groups, "groups", accounts.groups, finders.find_group);
   if (accounts.mapped_user.empty()) return;
-  if (auto user = find_mapped_user(accounts)) {
+  if (auto user = find_mapped_user(accounts, finders)) {
     access.mapped_user = std::move(*user);
     access.refusal.clear();
   } else {
@@ -99,13 +105,21 @@ AccessPolicy resolve_without_database(AccessPolicy policy, const AccessPolicy& p
 }
 
 ResolvedPolicy resolve_accounts(AccessPolicy policy, const std::function<void()>& on_progress) {
+  const auto add_progress = [&](auto find_id) {
+    return [&on_progress, find_id](const std::string& name) {
+      const std::optional<uint32_t> id = find_id(name);
+      if (on_progress) on_progress();
+      return id;
+    };
+  };
+  const IdFinders finders{add_progress(find_user_id), add_progress(find_group_id)};
   std::vector<std::string> warnings;
   policy.trusted_users.uids =
-      find_known_ids("trusted_users", policy.trusted_users.names, find_user_id, warnings);
+      find_known_ids("trusted_users", policy.trusted_users.names, finders.find_user, warnings);
   policy.monitor_users.uids =
-      find_known_ids("monitor_users", policy.monitor_users.names, find_user_id, warnings);
+      find_known_ids("monitor_users", policy.monitor_users.names, finders.find_user, warnings);
   policy.rules.update_access([&](const RuleAccounts& accounts, ClientAccess& access) {
-    resolve_rule(accounts, access, warnings);
+    resolve_rule(accounts, access, warnings, finders);
     if (on_progress) on_progress();
   });
   return {std::move(policy), std::move(warnings)};

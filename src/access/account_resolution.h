@@ -12,7 +12,7 @@ struct ResolvedPolicy {
 
 /// Adds the IDs and groups that the host's user database now has for the accounts of `policy`. An
 /// account that cannot be resolved gets no access, and affects no other one. May block on a
-/// directory service. Calls `on_progress`, if it is set, after each rule.
+/// directory service. Calls `on_progress`, if it is set, after each name and each rule.
 [[nodiscard]] ResolvedPolicy resolve_accounts(AccessPolicy policy,
                                               const std::function<void()>& on_progress = {});
 

@@ -41,6 +41,18 @@ TEST(AccountResolutionTest, UnknownAccountLosesOnlyItsOwnAccess) {
   EXPECT_FALSE(has_same_accounts(resolved, policy));
 }
 
+TEST(AccountResolutionTest, EachLookupReportsProgress) {
+  const AccessPolicy policy{.trusted_users = {.names = {"root", "deleted-user"}},
+                            .rules = parse_client_rule_text(R"(client = [
+      {certificate = "*", users = ["root", "deleted-user"], groups = "root"},
+    ])",
+                                                            "rules")
+                                         .value()};
+  int progress_count = 0;
+  static_cast<void>(resolve_accounts(policy, [&] { ++progress_count; }));
+  EXPECT_GE(progress_count, 5);
+}
+
 TEST(AccountResolutionTest, WithoutTheDatabaseOnlyRulesWithoutNamesApply) {
   const AccessPolicy policy{.trusted_users = {.names = {"root"}},
                             .rules = parse_client_rule_text(R"(client = [

@@ -14,7 +14,7 @@ confirmation of a state by peers, a lead of the same tester, uses that list too.
 by members of 0.5.0. Addresses in the data directory do not cover a member that is being added.
 
 **Cost.** A restarted member waits for a removed voter that is down, and names it. So a pair's lost member must be replaced under its old
-name. A removed voter of 0.5.0 sends no address, and is waited for in the same way.
+name.
 
 **Test.** `group/old_image_wins_during_member_removal`, `AnOldImageWaitsForAVoterThatIsNoLongerConfigured`, and
 `WITHOUT_WAITING_FOR_UNCONFIGURED_VOTERS` in `spec/failover.pml`.

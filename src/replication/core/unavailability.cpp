@@ -158,7 +158,8 @@ std::string explain_unavailability(const GroupView& view, const LeasePromise& pr
     return fmt::format(
         "waiting for a primary; the unreachable members [{}] are voters, although group.toml lacks "
         "them, and may have the last writes; start them with the previous group.toml, and with an "
-        "empty data directory if one has lost its disk",
+        "empty data directory if one has lost its disk; if they are running, list them in "
+        "group.toml again",
         fmt::join(unconfigured, ", "));
   }
   if (std::string reason = explain_missing_votes(view, promise, missing, now);

@@ -60,6 +60,28 @@ void PeerNetwork::add_outbox(const std::string& name, const Endpoint& address) {
   outboxes_[name].address = address;
 }
 
+// 0.5.0 does not send its address. It is probably the source of its connection, or a host that it
+// lists for clients. Any other member there refuses the Hello, which names the recipient.
+void PeerNetwork::record_sender_address(const Heartbeat& heartbeat, const std::string& peer_host) {
+  if (const auto address = parse_endpoint(heartbeat.sender_address, 0);
+      address && !heartbeat.sender_address.empty()) {
+    add_outbox(heartbeat.sender, *address);
+    const std::lock_guard lock(mutex_);
+    outboxes_[heartbeat.sender].candidate_addresses.clear();
+    return;
+  }
+  const uint16_t port = config_.find_member(name_)->address.port;
+  std::vector<Endpoint> candidates = {{peer_host, port}};
+  const std::vector<std::string> known_addresses = config_.list_nfs_addresses();
+  for (const std::string& text : heartbeat.nfs_addresses) {
+    const auto address = parse_endpoint(text, 0);
+    if (address && std::ranges::count(known_addresses, text) == 0)
+      candidates.push_back({address->host, port});
+  }
+  const std::lock_guard lock(mutex_);
+  outboxes_[heartbeat.sender].candidate_addresses = std::move(candidates);
+}
+
 void PeerNetwork::post_heartbeat(Heartbeat heartbeat) {
   heartbeat.sender_address = format_endpoint(config_.find_member(name_)->address);
   const std::lock_guard lock(mutex_);
@@ -111,8 +133,12 @@ void PeerNetwork::send_heartbeats(const std::stop_token& stop_token, const std::
   NetResult<std::shared_ptr<Channel>> channel = tl::make_unexpected(NetError{});
   const Duration timeout = config_.timing.get_stall_timeout();
   int logged_error_number = 0;
+  size_t attempt_count = 0;
   while (outbox.condition.wait(lock, stop_token, [&] { return outbox.heartbeat.has_value(); })) {
     if (!channel) {
+      if (const auto& candidates = outbox.candidate_addresses; !candidates.empty()) {
+        outbox.address = candidates[attempt_count++ % candidates.size()];
+      }
       lock.unlock();
       channel = open_channel({.recipient = recipient});
       // After a partition, a new connection is much faster than TCP's retransmission backoff.
@@ -156,6 +182,7 @@ void PeerNetwork::accept_connections(const std::stop_token& stop_token) {
     }
     Connection& connection = connections.emplace_back();
     connection.channel = std::make_shared<Channel>(std::move(accepted->socket));
+    connection.peer_host = convert_to_endpoint(accepted->peer_address).host;
     connection.thread = try_start_thread([this, &connection, address = accepted->peer_address] {
       const NetResult<void> result = serve_connection(connection);
       if (!result && result.error().error_number == EPROTO) {
@@ -214,9 +241,8 @@ NetResult<void> PeerNetwork::serve_connection(Connection& connection) {
     }
     const std::optional<Heartbeat> heartbeat = decode_heartbeat(message->payload);
     if (!heartbeat) return Channel::reject(*message);
-    if (!is_configured) {
-      const auto address = parse_endpoint(heartbeat->sender_address, 0);
-      if (address) add_outbox(hello->sender.name, *address);
+    if (!is_configured && heartbeat->sender == hello->sender.name) {
+      record_sender_address(*heartbeat, connection.peer_host);
     }
     handlers_.receive_heartbeat(*heartbeat);
   }

@@ -48,6 +48,8 @@ class PeerNetwork {
  private:
   struct Outbox {
     Endpoint address;
+    /// If not empty, each connection for heartbeats takes the next one as `address`.
+    std::vector<Endpoint> candidate_addresses;
     /// From the last successful lookup of `address`.
     mutable std::vector<SocketAddress> resolved_addresses;
     std::optional<Heartbeat> heartbeat;
@@ -56,6 +58,7 @@ class PeerNetwork {
   };
   struct Connection {
     std::shared_ptr<Channel> channel;
+    std::string peer_host;
     std::atomic<bool> is_authenticated = false;
     std::atomic<bool> is_finished = false;
     std::jthread thread;
@@ -63,6 +66,8 @@ class PeerNetwork {
 
   /// Starts the thread for `name` unless it has one.
   void add_outbox(const std::string& name, const Endpoint& address);
+  /// Finds the address of a sender that the configuration lacks.
+  void record_sender_address(const Heartbeat& heartbeat, const std::string& peer_host);
   void send_heartbeats(const std::stop_token& stop_token, const std::string& recipient);
   void accept_connections(const std::stop_token& stop_token);
   NetResult<void> serve_connection(Connection& connection);
