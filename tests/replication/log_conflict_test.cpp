@@ -45,6 +45,22 @@ TEST(LogConflictTest, ALogThatEndsBeforeANewStartNeedsOnlyASnapshot) {
                                  .primary_epoch = 5000}));
 }
 
+TEST(LogConflictTest, TheFirstEpochOfANewStartConflictsOnlyIfItHasServed) {
+  std::vector<EpochId> own_ids = {kFirstId};
+  const auto has_conflict_after_skip = [&](uint64_t committed_index) {
+    return has_log_conflict({.own_ids = own_ids,
+                             .own_position = make_position(5000, 1),
+                             .committed_position = make_position(1, committed_index),
+                             .primary_ids = {&kFirstId, 1},
+                             .primary_epoch = 5001,
+                             .fork_position = make_position(1, 10)});
+  };
+  EXPECT_FALSE(has_conflict_after_skip(10));
+  EXPECT_TRUE(has_conflict_after_skip(11));
+  own_ids.push_back({.epoch = 5000, .random_value = {2}});
+  EXPECT_TRUE(has_conflict_after_skip(10));
+}
+
 TEST(LogConflictTest, AnEpochThatHasServedTwiceConflicts) {
   const EpochId other_id{.epoch = 1, .random_value = {2}};
   EXPECT_TRUE(has_log_conflict({.own_ids = {&kFirstId, 1},

@@ -60,8 +60,8 @@ void PeerNetwork::add_outbox(const std::string& name, const Endpoint& address) {
   outboxes_[name].address = address;
 }
 
-// 0.5.0 does not send its address. It is probably the source of its connection, or a host that it
-// lists for clients. Any other member there refuses the Hello, which names the recipient.
+// 0.5.0 does not send its address. It is probably the source of its connection, or a host that a
+// primary lists for clients. Any other member there refuses the Hello, which names the recipient.
 void PeerNetwork::record_sender_address(const Heartbeat& heartbeat, const std::string& peer_host) {
   if (const auto address = parse_endpoint(heartbeat.sender_address, 0);
       address && !heartbeat.sender_address.empty()) {
@@ -71,15 +71,21 @@ void PeerNetwork::record_sender_address(const Heartbeat& heartbeat, const std::s
     return;
   }
   const uint16_t port = config_.find_member(name_)->address.port;
-  std::vector<Endpoint> candidates = {{peer_host, port}};
-  const std::vector<std::string> known_addresses = config_.list_nfs_addresses();
-  for (const std::string& text : heartbeat.nfs_addresses) {
-    const auto address = parse_endpoint(text, 0);
-    if (address && std::ranges::count(known_addresses, text) == 0)
-      candidates.push_back({address->host, port});
-  }
   const std::lock_guard lock(mutex_);
-  outboxes_[heartbeat.sender].candidate_addresses = std::move(candidates);
+  std::vector<Endpoint>& candidates = outboxes_[heartbeat.sender].candidate_addresses;
+  candidates = {{peer_host, port}};
+  for (const std::string& host : unconfigured_hosts_) candidates.push_back({host, port});
+}
+
+void PeerNetwork::record_unconfigured_hosts(const std::vector<std::string>& nfs_addresses) {
+  std::vector<std::string> hosts;
+  for (const std::string& text : nfs_addresses) {
+    if (std::ranges::count(config_.members, text, &MemberConfig::nfs_address) > 0) continue;
+    if (const auto address = parse_endpoint(text, 0)) hosts.push_back(address->host);
+  }
+  if (hosts.empty()) return;
+  const std::lock_guard lock(mutex_);
+  unconfigured_hosts_ = std::move(hosts);
 }
 
 void PeerNetwork::post_heartbeat(Heartbeat heartbeat) {
@@ -241,6 +247,7 @@ NetResult<void> PeerNetwork::serve_connection(Connection& connection) {
     }
     const std::optional<Heartbeat> heartbeat = decode_heartbeat(message->payload);
     if (!heartbeat) return Channel::reject(*message);
+    record_unconfigured_hosts(heartbeat->nfs_addresses);
     if (!is_configured && heartbeat->sender == hello->sender.name) {
       record_sender_address(*heartbeat, connection.peer_host);
     }

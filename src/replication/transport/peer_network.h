@@ -68,6 +68,7 @@ class PeerNetwork {
   void add_outbox(const std::string& name, const Endpoint& address);
   /// Finds the address of a sender that the configuration lacks.
   void record_sender_address(const Heartbeat& heartbeat, const std::string& peer_host);
+  void record_unconfigured_hosts(const std::vector<std::string>& nfs_addresses);
   void send_heartbeats(const std::stop_token& stop_token, const std::string& recipient);
   void accept_connections(const std::stop_token& stop_token);
   NetResult<void> serve_connection(Connection& connection);
@@ -81,6 +82,7 @@ class PeerNetwork {
   ThrottledLog rejection_warning_;
   mutable std::mutex mutex_;
   std::map<std::string, Outbox> outboxes_;
+  std::vector<std::string> unconfigured_hosts_;  ///< From the last primary that listed any.
   std::jthread accept_thread_;
 };
 
