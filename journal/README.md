@@ -248,6 +248,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [The rule of `serve --mount` applied only on its own member](bugs/access/server-mount-rule-depended-on-the-primary.md)
 - [A 17th group passed an ACL's denial (68.14)](bugs/access/seventeenth-group-passed-a-denial.md)
 - [Shared rules could fail to reach the group without an error (12.6, 9.7)](bugs/access/shared-rules-failed-silently.md)
+- [Slow lookups refused the clients of a long rule (76.1)](bugs/access/slow-lookups-refused-a-long-rule.md)
 - [`.snapshot` gave back withdrawn access](bugs/access/snapshot-gave-back-withdrawn-access.md)
 - [After a certificate's renewal, a failover hung the client](bugs/access/standby-connection-kept-an-old-certificate.md)
 - [An outage of the user database kept local users from reconnecting (9.12)](bugs/access/user-database-outage-blocked-reconnection.md)
@@ -630,6 +631,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A backup that started during a failover lacked an unstable write (72.3)](bugs/replication/backup-during-a-failover-lacked-a-write.md)
 - [A backup held a write that the group discarded (67.5)](bugs/replication/backup-held-an-uncommitted-write.md)
 - [Copied directories formed a group (7.2, partly open)](bugs/replication/copied-directories-formed-a-group.md)
+- [A power loss during the recovery from etcd's loss kept intact members out (76.3)](bugs/replication/crash-during-a-rebuild-excluded-members.md)
 - [A damaged last copy was erased](bugs/replication/damaged-last-copy-was-erased.md)
 - [An earlier version rejoined an upgraded group](bugs/replication/earlier-version-rejoined-an-upgraded-group.md)
 - [An empty member of 0.3.0 stops a half-upgraded pair (7.24, open, not attempted)](bugs/replication/empty-earlier-member-stops-a-pair.md)
@@ -691,6 +693,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Two older images lost a write without a warning (65.5)](bugs/replication/two-old-images-lost-a-write-silently.md)
 - [An unreadable log blocked a catch-up (7.16, fixed)](bugs/replication/unreadable-log-blocked-catch-up.md)
 - [A primary with an unreadable pool stayed (46.11)](bugs/replication/unreadable-pool-kept-its-primary.md)
+- [One rolling restart that upgraded a group and removed a member stopped it (76.2)](bugs/replication/upgrade-with-a-removal-stopped-the-group.md)
 
 ## bugs/server
 

@@ -148,6 +148,7 @@ TEST_F(TransportTest, LargeRequestsWaitForMemoryWhileSmallOnesPass) {
   const std::string_view last_byte = std::string_view{record}.substr(record.size() - 1);
   std::latch may_finish{1};
   std::vector<std::jthread> writers;
+  writers.reserve(16);
   for (int index = 0; index < 16; ++index) {
     writers.emplace_back([&] {
       Stream client = connect_client();

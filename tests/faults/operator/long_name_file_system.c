@@ -15,14 +15,14 @@ static int get_attributes(const char* path, struct stat* status, struct fuse_fil
     return 0;
   }
   if (strcmp(path + 1, getenv("FILE_NAME")) != 0) return -ENOENT;
-  *status = (struct stat){.st_mode = S_IFREG | 0644, .st_nlink = 1, .st_size = strlen(kContents)};
+  *status = (struct stat){.st_mode = S_IFREG | 0644, .st_nlink = 1, .st_size = sizeof kContents - 1};
   return 0;
 }
 
 static int list_directory(const char* path, void* buffer, fuse_fill_dir_t add_entry, off_t offset,
                           struct fuse_file_info* info, enum fuse_readdir_flags flags) {
   (void)path, (void)offset, (void)info, (void)flags;
-  add_entry(buffer, getenv("FILE_NAME"), NULL, 0, 0);
+  add_entry(buffer, getenv("FILE_NAME"), NULL, 0, (enum fuse_fill_dir_flags)0);
   return 0;
 }
 
@@ -37,6 +37,6 @@ static int read_file(const char* path, char* buffer, size_t size, off_t offset,
 
 int main(int argument_count, char** arguments) {
   const struct fuse_operations operations = {
-      .getattr = get_attributes, .readdir = list_directory, .read = read_file};
+      .getattr = get_attributes, .read = read_file, .readdir = list_directory};
   return fuse_main(argument_count, arguments, &operations, NULL);
 }
