@@ -15,7 +15,8 @@ static int get_attributes(const char* path, struct stat* status, struct fuse_fil
     return 0;
   }
   if (strcmp(path + 1, getenv("FILE_NAME")) != 0) return -ENOENT;
-  *status = (struct stat){.st_mode = S_IFREG | 0644, .st_nlink = 1, .st_size = sizeof kContents - 1};
+  *status =
+      (struct stat){.st_mode = S_IFREG | 0644, .st_nlink = 1, .st_size = sizeof kContents - 1};
   return 0;
 }
 
