@@ -851,6 +851,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Review of the checks that were narrowed before 0.3.0 (10.1 to 10.3)](bugs/testing/review-of-narrowed-checks.md)
 - [A test reconnected to a session that had expired](bugs/testing/silent-host-lost-its-session.md)
 - [The SQLite crash test timed out on a busy disk](bugs/testing/sqlite-crash-test-timed-out.md)
+- [Tests expected a diverged member to rejoin](bugs/testing/tests-expected-a-diverged-member-to-rejoin.md)
 - [Tests that raced a timer of the product](bugs/testing/tests-that-raced-a-timer.md)
 - [Tests under injected stalls](bugs/testing/tests-under-injected-stalls.md)
 - [Tests under load and under random delays](bugs/testing/tests-under-random-delays.md)

@@ -13,6 +13,7 @@ RECORD_SIZE = 4096
 RECORD_KEYS = [(f"/ledgers/{file}", record) for file in range(4) for record in range(16)]
 BACKUP_NAMES = ["sunday", "monday", "tuesday"]
 RULE_TEXT = "[[client]]\nnetwork = '127.0.0.0/8'\npaths = ['/ledgers', '/load']"
+CONFLICT_TEXT = "may have acknowledged writes that the primary lacks"
 RULE_DELAY_SECONDS = 2
 LEASE_SECONDS = 90
 SHORT_LEASE_OPTIONS = ["--lease-seconds=10"]
@@ -155,7 +156,7 @@ class Procedures:
         self.group.start_members(*self.group.members)
 
     def continue_with_last_copy(self):
-        """The last copy is out of date, and a member with the lost writes returns afterwards."""
+        """The last copy is out of date, and a member with the lost writes stays out until emptied."""
         group = self.group
         survivor, returning, lost = self.generator.sample(group.members, 3)
         self.load.stop_clients()
@@ -181,6 +182,13 @@ class Procedures:
         group.stop_member(returning)
         shutil.rmtree(group.get_data_directory(returning))
         old_disk.rename(group.get_data_directory(returning))
+        group.start_members(returning)
+        wait_until(
+            lambda: CONFLICT_TEXT in group.run_command(returning, "admin", "group").stdout,
+            f"m{returning} to report its log conflict",
+        )
+        group.stop_member(returning)
+        shutil.rmtree(group.get_data_directory(returning))
         group.start_members(returning)
         self.check_state(returning)
 

@@ -11,9 +11,8 @@ namespace {
 
 constexpr const char* kConflictingLogMessage =
     "this data directory may have acknowledged writes that the primary lacks, because the group "
-    "has "
-    "continued from an earlier copy; stop this member, save its files with `rangefs export`, and "
-    "start it with an empty data directory";
+    "has continued from an earlier copy; stop this member, save its files with `rangefs export`, "
+    "and start it with an empty data directory";
 
 std::string describe_expected_store(const std::string& name, const DiskState& disk) {
   return fmt::format(

@@ -28,7 +28,7 @@ bool set_restore_mark(ServerState& server, FileId file_id, bool is_marked,
   const std::scoped_lock lock{server.restore_mutex};
   const LockedFile file = server.files.lock_file(file_id);
   const Client* restore = find_restore(*file);
-  if (client_name.empty() ? is_running(server, restore)
+  if (client_name.empty() ? is_running(server, restore) && restore->own_connection_count > 0
                           : restore == nullptr || !restore->name.owner.starts_with(client_name)) {
     return false;
   }

@@ -10,7 +10,7 @@ namespace rangefs {
 
 /// The store logs the change before any later write. No mutex may be held.
 /// Changes nothing, and returns false, unless the restore that has a lock of the file has
-/// `client_name`. An empty one requires that no restore with a lease has a lock.
+/// `client_name`. An empty one requires that no connected restore with a lease has a lock.
 bool set_restore_mark(ServerState& server, FileId file_id, bool is_marked,
                       std::string_view client_name = {});
 

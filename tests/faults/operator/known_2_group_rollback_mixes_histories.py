@@ -4,7 +4,8 @@ history.
 
 Positions collide with probability n / 2^38 after n changes. --control omits the rollback. With
 --same-positions a shim forces the collision.
-With --returning-replica it does too, and one member returns with the abandoned history.
+With --returning-replica it does too, and one member returns with the abandoned history. It must
+stay out, and have the new history once it is emptied.
 With --shifted the two histories start one position apart.
 """
 import os
@@ -24,6 +25,7 @@ from operator_harness import (
 )
 
 NAMES = ["a", "b", "c", "etcd"]
+CONFLICT_TEXT = "may have acknowledged writes that the primary lacks"
 
 
 def stop_group(group):
@@ -76,6 +78,17 @@ def check_increment(workspace):
             shutil.rmtree(standby.data_directory)
             os.rename(workspace.get_path("abandoned-" + standby.name), standby.data_directory)
         standby.start(waits=False)
+        if not IS_CONTROL:
+            wait_until(
+                lambda: CONFLICT_TEXT in standby.read_log() or group.find_primary(3),
+                60,
+                "the standby joins or reports a log conflict",
+            )
+            if CONFLICT_TEXT not in standby.read_log():
+                return False, "the standby stays out", "it is in sync"
+            standby.stop()
+            shutil.rmtree(standby.data_directory)
+            standby.start(waits=False)
         group.wait_in_sync()
         standby.stop()
         check_member_export(standby.run_command("export", workspace.get_path("tree")))
