@@ -156,7 +156,7 @@ class Procedures:
         self.group.start_members(*self.group.members)
 
     def continue_with_last_copy(self):
-        """The last copy is out of date, and a member with the lost writes stays out until emptied."""
+        """The last copy is out of date, and a member with the lost writes must be emptied."""
         group = self.group
         survivor, returning, lost = self.generator.sample(group.members, 3)
         self.load.stop_clients()
