@@ -216,6 +216,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Ordinary programs on a mount, against 0.4.0](measurements/ordinary-programs.md)
 - [The promise check of release 0.5.0](measurements/promise-check-of-0-5-0.md)
 - [The close at ten times the size](measurements/ten-times-close.md)
+- [The close after the fixes of 0.5.0's faults](measurements/the-close-after-the-fixes-of-0-5-0.md)
 - [Where the time goes in a group](measurements/where-the-time-goes-in-a-group.md)
 - [Where the close's time goes](measurements/where-the-time-goes.md)
 
