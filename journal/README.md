@@ -841,6 +841,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 
 - [A store test read files that were in grace for its own client](bugs/testing/absent-creator-kept-files-in-grace.md)
 - [The manual contradicted itself in six places (10.5)](bugs/testing/contradictions-in-the-manual.md)
+- [A guest's kernel had a double fault at boot](bugs/testing/guest-kernel-double-fault-at-boot.md)
 - [A test removed a history before any checkpoint referred to it (10.6)](bugs/testing/history-repair-test-race.md)
 - [Tests took a standby that is in sync for a complete copy](bugs/testing/in-sync-was-taken-for-complete.md)
 - [A test connected before its IPv6 address had a route](bugs/testing/ipv6-route-came-after-the-connection.md)

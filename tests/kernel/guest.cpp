@@ -86,12 +86,27 @@ Guest::Guest() {
                                   get_program_path("system_call_agent")});
   if (build.exit_code != 0) throw std::runtime_error("building the initramfs: " + build.output);
   emulator_.emplace(std::vector<std::string>{
-      "qemu-system-x86_64", "-nodefaults", "-no-reboot", "-display", "none", "-m", "256", "-kernel",
-      get_kernel_root() / "boot" / ("vmlinuz-" + release), "-initrd",
-      directory_.get_path("initramfs"), "-append",
+      "qemu-system-x86_64",
+      "-nodefaults",
+      "-no-reboot",
+      "-display",
+      "none",
+      "-cpu",
+      "qemu64,-cx16",
+      "-m",
+      "256",
+      "-kernel",
+      get_kernel_root() / "boot" / ("vmlinuz-" + release),
+      "-initrd",
+      directory_.get_path("initramfs"),
+      "-append",
       "console=ttyS0 loglevel=5 panic=-1 mitigations=off cryptomgr.notests ipv6.disable=1",
-      "-serial", "file:" + directory_.get_path("console.log"), "-netdev",
-      "user,id=network,ipv6=off", "-device", "virtio-net-pci,netdev=network,romfile="});
+      "-serial",
+      "file:" + directory_.get_path("console.log"),
+      "-netdev",
+      "user,id=network,ipv6=off",
+      "-device",
+      "virtio-net-pci,netdev=network,romfile="});
   try {
     agent_.emplace(listener, kBootTimeout);
   } catch (const std::runtime_error&) {
