@@ -8,3 +8,6 @@
 of 65.4: such a member now stays out.
 
 **Fix.** The tests require the member's report of the conflict, empty it as the manual says, and then make their former checks.
+
+**A race in that fix.** 6.7 killed the primary just before the others. In one full run a standby took over in between, so its abandoned disk had
+epoch 3 while the restored group had 2. It stayed out, but reported an outdated etcd key instead of the conflict. The script now ends etcd first.

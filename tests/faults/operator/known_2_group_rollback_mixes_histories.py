@@ -29,9 +29,9 @@ CONFLICT_TEXT = "may have acknowledged writes that the primary lacks"
 
 
 def stop_group(group):
-    for process in [member.process for member in group.members] + [group.etcd]:
+    """Ends etcd first, so that no standby starts another epoch when the primary exits."""
+    for process in [group.etcd] + [member.process for member in group.members]:
         process.kill()
-    for process in [member.process for member in group.members] + [group.etcd]:
         process.wait()
 
 
