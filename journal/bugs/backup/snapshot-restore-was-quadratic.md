@@ -5,4 +5,5 @@
 - **Cause:** Each changed range searched the source's extent again, through up to 65,536 blocks.
 - **Fix:** The last extent is kept.
 - **Test:** `operator/snapshot_restore_is_quadratic`, which compares the two CPU times.
-- **Remainder:** Beside a compiler on every core the test fails, with 14.6 s against 2.6 s. The profile then shows thread switches, and no search.
+- **Still open:** The test fails, with 13.0 s against 2.4 s on an idle machine. We first blamed a busy one. A profile shows thread switches and no search,
+  which suggests one round trip for each changed range.
