@@ -7,6 +7,7 @@
 #include <cmath>
 #include <filesystem>
 #include <future>
+#include <mutex>
 #include <thread>
 
 #include "base/time.h"
@@ -88,6 +89,62 @@ class Latencies {
 
   std::array<std::atomic<uint64_t>, 2400> bucket_counts_{};
   std::atomic<uint64_t> count_ = 0;
+};
+
+/// The completions, longest wait and largest backlog of each second. Thread-safe.
+class Timeline {
+ public:
+  /// Call before the first sample.
+  void start_clock() { start_time_ = BootClock::now(); }
+  void add_sample(TimePoint start_time) {
+    const TimePoint now = BootClock::now();
+    const std::lock_guard lock{mutex_};
+    Second& second = get_second(now);
+    ++second.count;
+    second.longest_wait = std::max(second.longest_wait, now - start_time);
+  }
+  void add_backlog(uint64_t byte_count) {
+    const std::lock_guard lock{mutex_};
+    Second& second = get_second(BootClock::now());
+    second.backlog_bytes = std::max(second.backlog_bytes, byte_count);
+  }
+  /// One line, with evenly spaced examples of the seconds that had a wait over `kSlowWait`.
+  [[nodiscard]] std::string format_slow_seconds() {
+    const std::lock_guard lock{mutex_};
+    std::vector<size_t> indexes;
+    for (size_t index = 0; index < seconds_.size(); ++index) {
+      if (seconds_[index].longest_wait > kSlowWait) indexes.push_back(index);
+    }
+    std::string line = fmt::format("{} seconds with a wait over {} ms (second:count/ms/MiB)",
+                                   indexes.size(), kSlowWait.count());
+    for (size_t rank = 0; rank < indexes.size(); rank += indexes.size() / kMaxExampleCount + 1) {
+      const Second& second = seconds_[indexes[rank]];
+      line += fmt::format(" {}:{}k/{}/{}", indexes[rank], second.count / 1000,
+                          second.longest_wait / std::chrono::milliseconds{1},
+                          second.backlog_bytes >> 20);
+    }
+    return line + '\n';
+  }
+
+ private:
+  static constexpr std::chrono::milliseconds kSlowWait{50};
+  static constexpr size_t kMaxExampleCount = 30;
+
+  struct Second {
+    uint64_t count = 0;
+    Duration longest_wait{};
+    uint64_t backlog_bytes = 0;
+  };
+
+  Second& get_second(TimePoint time) {
+    const size_t index = (time - start_time_) / std::chrono::seconds{1};
+    seconds_.resize(std::max(seconds_.size(), index + 1));
+    return seconds_[index];
+  }
+
+  TimePoint start_time_;
+  std::mutex mutex_;
+  std::vector<Second> seconds_;
 };
 
 /// The durations of one kind of call. Thread-safe.

@@ -65,6 +65,7 @@ class RecordLoad {
     const DeviceWrites old_writes = get_device_writes(settings_.directory);
     const std::clock_t start_clock = std::clock();
     auto old_thread_times = get_thread_times();
+    timeline_.start_clock();
     end_time_ = get_end_time(settings_.seconds);
     std::jthread request_thread{[&] {
       run_open_loop(settings_.update_rate, end_time_, [&](TimePoint time) { start_request(time); });
@@ -90,6 +91,7 @@ class RecordLoad {
         const StoreStatistics statistics = store_.get_statistics();
         max_buffered_bytes = std::max(max_buffered_bytes, statistics.buffered_bytes);
         max_log_bytes = std::max(max_log_bytes, statistics.log_used_bytes);
+        timeline_.add_backlog(statistics.log_used_bytes);
       });
     }};
     run_open_loop(settings_.probe_rate, end_time_, [&](TimePoint time) {
@@ -134,8 +136,9 @@ class RecordLoad {
       const auto [least, most] = std::ranges::minmax(std::span{counts_per_second}.subspan(1));
       fmt::print("; {} to {} requests in a second", least, most);
     }
-    fmt::print("\nrecovery record {}\n{} {}, {:.0f}/s\n", probes_.format_quantiles(),
-               writes_records_ ? "update" : "read", requests_.format_quantiles(), rate);
+    fmt::print("\n{}recovery record {}\n{} {}, {:.0f}/s\n", timeline_.format_slow_seconds(),
+               probes_.format_quantiles(), writes_records_ ? "update" : "read",
+               requests_.format_quantiles(), rate);
   }
 
  private:
@@ -147,6 +150,7 @@ class RecordLoad {
   /// Returns whether a closed loop goes on with another request.
   bool finish_request(TimePoint start_time) {
     requests_.add_sample(start_time);
+    timeline_.add_sample(start_time);
     const bool repeats = settings_.update_rate == 0 && BootClock::now() < end_time_;
     if (!repeats) --active_count_;
     return repeats;
@@ -195,6 +199,7 @@ class RecordLoad {
   std::atomic<uint64_t> cold_count_ = 0;
   Latencies requests_;
   Latencies probes_;
+  Timeline timeline_;
 };
 
 }  // namespace rangefs

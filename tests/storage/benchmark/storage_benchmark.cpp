@@ -8,6 +8,7 @@
 
 #include "heap/heap_reserve.h"
 #include "storage/benchmark/aged_state.h"
+#include "storage/benchmark/device_pattern.h"
 #include "storage/benchmark/folded_disk.h"
 #include "storage/benchmark/record_load.h"
 #include "storage/checkpoint/recovery.h"
@@ -263,6 +264,11 @@ void measure_device(const BenchmarkSettings& settings) {
   for (const bool writes : {false, true}) measure_device_records(file.get(), kFileSize, writes);
 }
 
+void measure_pattern(const BenchmarkSettings& settings) {
+  if (settings.update_rate <= 0) throw std::runtime_error{"pattern needs a positive --rate"};
+  DevicePattern{settings}.run_load();
+}
+
 int run_benchmark(int argc, char** argv) {
   CLI::App app{"Measures the rangefs store"};
   app.require_subcommand(1)->fallthrough()->option_defaults()->always_capture_default();
@@ -290,6 +296,7 @@ int run_benchmark(int argc, char** argv) {
     return app.add_subcommand(name, description)->callback([&, measure] { measure(settings); });
   };
   add_command("device", "Latency and bandwidth of the device", measure_device);
+  add_command("pattern", "The writes and syncs of updates, without the store", measure_pattern);
   add_command("updates", "Durable updates of records", measure_updates);
   add_command("reads", "Reads of records that are not cached", measure_cold_reads);
   add_command("restart", "Start-up after a kill under load", measure_restart);
