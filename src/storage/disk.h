@@ -96,7 +96,7 @@ class Disk {
   virtual void discard_blocks(DataExtent extent) = 0;
   /// Writes recently changed blocks to the device, a few at a time, so that `sync_blocks` has
   /// little left to queue in front of log writes. Guarantees nothing; `sync_blocks` reports errors.
-  /// `on_progress` runs before each few requests.
+  /// It takes the oldest first, and `on_progress` runs after each few requests.
   virtual void write_back_blocks(ProgressCallback /*on_progress*/) {}
   /// Fails once `write_back_blocks` has met an error.
   virtual IoResult<> check_write_back() { return {}; }
@@ -104,6 +104,10 @@ class Disk {
   virtual IoResult<> check_block_file(uint64_t /*offset*/) { return {}; }
   /// Makes every completed `write_blocks` durable.
   virtual IoResult<> sync_blocks() = 0;
+  /// `sync_sealed_blocks` makes durable every `write_blocks` that was completed before the latest
+  /// `seal_blocks`. Unlike `sync_blocks`, it does not wait for a backlog of later writes.
+  virtual void seal_blocks() {}
+  virtual IoResult<> sync_sealed_blocks() { return sync_blocks(); }
 
   /// Visits the verified records, oldest first, and stops at the first error.
   virtual IoResult<> read_checkpoints(RecordVisitor visitor) = 0;

@@ -11,6 +11,7 @@ namespace {
 
 TEST(ThrottlingTest, AdmitsWritesAsWritebackProgresses) {
   constexpr uint64_t kLogSize = 8 << 20;
+  constexpr uint64_t kWindowSize = kLogSize / 4;
   const std::string record(16 << 10, 'r');
   const auto disk = std::make_shared<MemoryDisk>();
   std::counting_semaphore<> permits{0};
@@ -30,8 +31,9 @@ TEST(ThrottlingTest, AdmitsWritesAsWritebackProgresses) {
   for (int step = 0; step < 3; ++step) {
     while (store->write_file(file_id, 0, record)) wait_until_durable(*store);
     const uint64_t used_size = store->get_statistics().log_used_bytes;
-    EXPECT_GE(used_size, kLogSize / 2);
-    EXPECT_LT(used_size, kLogSize / 4 * 3);
+    // The window, and the completed fraction of a pass that has from 1 MiB to the window.
+    EXPECT_GE(used_size, kWindowSize + step * (1 << 20) / 4);
+    EXPECT_LT(used_size, kWindowSize + step * kWindowSize / 4 + 4 * record.size());
     wait_for_callback([&](auto callback) {
       store->call_when_writable(callback);
       permits.release();
@@ -39,6 +41,38 @@ TEST(ThrottlingTest, AdmitsWritesAsWritebackProgresses) {
     EXPECT_TRUE(store->write_file(file_id, 0, record));
   }
   EXPECT_EQ(store->get_statistics().checkpoint_count, 0);
+}
+
+TEST(ThrottlingTest, ACheckpointDoesNotWaitForTheWritebackOfLaterBlocks) {
+  const std::string first_data(1 << 20, 'a');
+  const std::string later_data(1 << 20, 'b');
+  const auto disk = std::make_shared<MemoryDisk>();
+  std::counting_semaphore<> permits{0};
+  std::atomic<int> pass_count = 0;
+  std::atomic<int> seal_count = 0;
+  disk->write_back_hook = [&](Disk::ProgressCallback) {
+    ++pass_count;
+    permits.acquire();
+  };
+  disk->seal_hook = [&] { ++seal_count; };
+  auto store = unwrap(LogStore::open(disk, {.log_bytes = 32 << 20}));
+  const FileId file_id = create_file(*store, "ledger");
+  write_blocking(*store, file_id, 0, first_data);
+  EXPECT_TRUE(wait_until([&] { return pass_count == 1; }));
+  std::jthread checkpoint_thread{[&] { EXPECT_TRUE(store->write_checkpoint()); }};
+  EXPECT_TRUE(wait_until([&] { return seal_count > 0; }));
+  write_blocking(*store, file_id, first_data.size(), later_data);
+  EXPECT_TRUE(wait_until([&] { return store->get_statistics().buffered_bytes == 0; }));
+  EXPECT_EQ(store->get_statistics().checkpoint_count, 0);
+  permits.release();
+  EXPECT_TRUE(wait_until([&] { return store->get_statistics().checkpoint_count > 0; }));
+  permits.release(1000);
+  checkpoint_thread.join();
+
+  store.reset();
+  disk->crash(1);
+  store = unwrap(LogStore::open(disk, {.log_bytes = 32 << 20}));
+  EXPECT_TRUE(read_all(*store, file_id) == first_data + later_data);
 }
 
 TEST(ThrottlingTest, WritebackContinuesWhileACheckpointIsCommitted) {

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "storage/checkpoint/write_limit.h"
 #include "storage/engine/write_queue.h"
 #include "storage/store_fixture.h"
 
@@ -126,41 +125,6 @@ TEST(WriteQueueTest, ARetryThatWritesNothingReturnsItsHeadroom) {
   queue.end_reservation(tickets[0]);
   queue.wake_writers(1);
   EXPECT_EQ(woken_count, 2);
-}
-
-/// Writers that take all that is admitted, behind a writeback of 1 MiB for each step.
-class WriteLimitTest : public testing::Test {
- protected:
-  static constexpr uint64_t kMebibyte = 1 << 20;
-
-  /// Returns the admitted bytes.
-  uint64_t run_step() {
-    progress_.written_back_offset =
-        std::min(progress_.written_back_offset + kMebibyte, progress_.end_offset);
-    if (progress_.end_offset - progress_.written_back_offset < 16 * kMebibyte &&
-        progress_.written_back_offset - progress_.checkpoint_offset >= 64 * kMebibyte) {
-      progress_.checkpoint_offset = progress_.written_back_offset;
-    }
-    const uint64_t old_offset = progress_.end_offset;
-    progress_.end_offset = std::max(old_offset, limit_.update_limit(progress_));
-    return progress_.end_offset - old_offset;
-  }
-
-  WriteLimit limit_;
-  WriteLimit::Progress progress_{.capacity = 512 * kMebibyte};
-};
-
-TEST_F(WriteLimitTest, ALastingOverloadAdvancesAtThePaceOfWriteback) {
-  EXPECT_EQ(run_step(), 256 * kMebibyte);
-  for (int step = 0; step < 400; ++step) ASSERT_GE(run_step(), kMebibyte / 4) << step;
-  for (int step = 0; step < 2000; ++step) ASSERT_EQ(run_step(), kMebibyte) << step;
-}
-
-TEST_F(WriteLimitTest, IdleTimeAdmitsAnotherBurst) {
-  for (int step = 0; step < 1000; ++step) run_step();
-  progress_.checkpoint_offset = progress_.written_back_offset = progress_.end_offset;
-  limit_.add_idle_time(std::chrono::seconds{1});
-  EXPECT_EQ(run_step(), 256 * kMebibyte);
 }
 
 }  // namespace

@@ -16,6 +16,11 @@ class Compactor {
   void start() { progress_ = Progress{}; }
   [[nodiscard]] bool is_active() const { return progress_.has_value(); }
   [[nodiscard]] bool has_more_slices() const { return progress_ && !progress_->has_all_slices; }
+  /// Whether the next checkpoint should wait for more slices. Otherwise, checkpoints that follow
+  /// each other at once would make the next compaction due before this one has ended.
+  [[nodiscard]] bool is_behind() const {
+    return has_more_slices() && progress_->slice_bytes < progress_->staged_bytes / 4 * 3;
+  }
   /// Precondition: `has_more_slices()`, and every encoded checkpoint has been added.
   IoResult<> stage_slice();
   /// Call with each committed checkpoint. The first one after the slices ends the compaction.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -9,10 +10,9 @@
 namespace rangefs {
 namespace {
 
-/// A log sync waits behind two batches of writeback. Batches grow with the backlog.
-constexpr uint64_t kMinWriteBackSize = 256 << 10;
-constexpr uint64_t kMaxWriteBackSize = 2 << 20;
-constexpr uint64_t kBatchesPerBacklog = 128;
+constexpr uint64_t kMaxWriteSize = 256 << 10;
+/// A log sync waits behind two batches of writeback. See `UnsyncedWrites::Batch::cost`.
+constexpr uint64_t kBatchCost = 256 << 10;
 /// How far ahead a pool is prepared, once it has grown by as much since the start.
 constexpr uint64_t kPreparedSize = 8 << 20;
 constexpr uint64_t kPreparationStepSize = 512 << 10;
@@ -30,6 +30,18 @@ Duration read_thread_cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return std::chrono::seconds{time.tv_sec} + std::chrono::nanoseconds{time.tv_nsec};
+}
+
+/// fdatasync(2) of a range. On Linux, msync(2) of a shared mapping of a writable file calls the
+/// file system's fsync for that range, whichever way it was written. sync_file_range(2) does not.
+int sync_range(int descriptor, DataExtent range) {
+  void* address = mmap(nullptr, range.length, PROT_READ, MAP_SHARED, descriptor, range.offset);
+  if (address == MAP_FAILED) return fdatasync(descriptor);
+  const int result = msync(address, range.length, MS_SYNC);
+  const int error_number = errno;
+  munmap(address, range.length);
+  errno = error_number;
+  return result;
 }
 
 }  // namespace
@@ -150,16 +162,16 @@ void BlockFiles::read_ahead(DataExtent extent) {
 
 IoResult<> BlockFiles::write_blocks(uint64_t offset, std::string_view data) {
   while (!data.empty()) {
+    constexpr uint64_t kRegionSize = UnsyncedWrites::kRegionSize;
     const std::string_view part =
-        data.substr(0, std::min(kMinWriteBackSize, kFileSize - offset % kFileSize));
+        data.substr(0, std::min(kMaxWriteSize, kRegionSize - offset % kRegionSize));
     const auto file = open_file(offset / kFileSize);
     RANGEFS_RETURN_IF_ERROR(file);
     const auto written = write_fully((*file)->descriptor.get(), offset % kFileSize, part);
     if (!written) return make_system_error(written.error(), "write", (*file)->path.native());
     if ((*file)->mapping) residency_reader_.erase_blocks({offset, part.size()});
-    (*file)->has_unsynced_writes = true;
     const std::lock_guard lock{mutex_};
-    dirty_ranges_.push_back({offset, part.size()});
+    unsynced_writes_.add_write({offset, part.size()});
     offset += part.size();
     if (offset > growth_end_offset_ && (offset - 1) % kFileSize >= (*file)->initial_size) {
       track_growth({offset - part.size(), part.size()});
@@ -244,48 +256,56 @@ void BlockFiles::discard_blocks(DataExtent extent) {
   }
 }
 
+void BlockFiles::record_sync_error(const File& file, int error_number) {
+  const std::lock_guard lock{mutex_};
+  write_back_result_ = make_system_error(error_number, "sync", file.path.native());
+}
+
 void BlockFiles::write_back_range(DataExtent range, unsigned flags) {
   const File& file = *find_file(range.offset);
-  const std::lock_guard lock{write_back_mutex_};
+  const std::shared_lock lock{write_back_mutex_};
   const auto written =
       write_back_file(file.descriptor.get(), {range.offset % kFileSize, range.length}, flags);
-  if (!written) write_back_result_ = make_system_error(written.error(), "sync", file.path.native());
+  if (!written) record_sync_error(file, written.error());
+}
+
+void BlockFiles::write_back_until(uint64_t end_size, Disk::ProgressCallback on_progress) {
+  std::unique_lock lock{mutex_};
+  const uint64_t start_size = unsynced_writes_.get_taken_size();
+  lock.unlock();
+  std::deque<UnsyncedWrites::Batch> started_batches;
+  uint64_t started_cost = 0;
+  const auto finish_batch = [&] {
+    const UnsyncedWrites::Batch batch = started_batches.front();
+    started_batches.pop_front();
+    started_cost -= batch.cost;
+    write_back_range(batch.extent, SYNC_FILE_RANGE_WAIT_AFTER);
+    on_progress(static_cast<double>(std::min(batch.end_size, end_size) - start_size) /
+                static_cast<double>(end_size - start_size));
+  };
+  while (true) {
+    lock.lock();
+    const auto batch = unsynced_writes_.take_batch(end_size, kBatchCost);
+    lock.unlock();
+    if (!batch) break;
+    // The device writes the previous batch while the kernel prepares this one.
+    write_back_range(batch->extent, SYNC_FILE_RANGE_WRITE);
+    started_batches.push_back(*batch);
+    started_cost += batch->cost;
+    while (started_cost - started_batches.front().cost >= kBatchCost) finish_batch();
+  }
+  while (!started_batches.empty()) finish_batch();
 }
 
 void BlockFiles::write_back_blocks(Disk::ProgressCallback on_progress) {
   std::unique_lock lock{mutex_};
-  std::vector<DataExtent> ranges = std::exchange(dirty_ranges_, {});
+  const uint64_t end_size = unsynced_writes_.get_added_size();
   lock.unlock();
-  std::sort(ranges.begin(), ranges.end(),
-            [](DataExtent left, DataExtent right) { return left.offset < right.offset; });
-  uint64_t total_size = 0;
-  for (const DataExtent range : ranges) total_size += range.length;
-  const uint64_t batch_size =
-      std::clamp(total_size / kBatchesPerBacklog, kMinWriteBackSize, kMaxWriteBackSize);
-  uint64_t completed_size = 0;
-  std::optional<DataExtent> previous_batch;
-  for (auto range = ranges.begin(); range != ranges.end();) {
-    on_progress(static_cast<double>(completed_size) / static_cast<double>(total_size));
-    const uint64_t start_offset = range->offset;
-    uint64_t end_offset = start_offset;
-    for (const uint64_t limit = completed_size + batch_size;
-         range != ranges.end() && completed_size < limit &&
-         range->offset / kFileSize == start_offset / kFileSize;
-         ++range) {
-      completed_size += range->length;
-      end_offset = std::max(end_offset, range->offset + range->length);
-    }
-    // The device writes the previous batch while the kernel prepares this one.
-    const DataExtent batch{start_offset, end_offset - start_offset};
-    write_back_range(batch, SYNC_FILE_RANGE_WRITE);
-    if (previous_batch) write_back_range(*previous_batch, SYNC_FILE_RANGE_WAIT_AFTER);
-    previous_batch = batch;
-  }
-  if (previous_batch) write_back_range(*previous_batch, SYNC_FILE_RANGE_WAIT_AFTER);
+  write_back_until(end_size, on_progress);
 }
 
 IoResult<> BlockFiles::check_write_back() {
-  const std::lock_guard lock{write_back_mutex_};
+  const std::lock_guard lock{mutex_};
   return write_back_result_;
 }
 
@@ -297,16 +317,31 @@ IoResult<> BlockFiles::check_block_file(uint64_t offset) const {
                        path_.native(), prefix_, offset / kFileSize);
 }
 
-IoResult<> BlockFiles::sync_blocks() {
-  write_back_blocks([](double) {});
-  const std::lock_guard lock{write_back_mutex_};
-  for (File* file : files_) {
-    if (file != nullptr && file->has_unsynced_writes.exchange(false) &&
-        fdatasync(file->descriptor.get()) != 0) {
-      write_back_result_ = make_system_error(errno, "sync", file->path.native());
-    }
+void BlockFiles::seal_blocks() {
+  const std::lock_guard lock{mutex_};
+  unsynced_writes_.seal_writes();
+}
+
+IoResult<> BlockFiles::sync_sealed_blocks() {
+  const std::lock_guard sync_lock{sync_mutex_};
+  std::unique_lock lock{mutex_};
+  const uint64_t sealed_size = unsynced_writes_.get_sealed_size();
+  lock.unlock();
+  write_back_until(sealed_size, [](double) {});
+  lock.lock();
+  const std::vector<DataExtent> ranges = unsynced_writes_.take_sync_ranges();
+  lock.unlock();
+  for (const DataExtent range : ranges) {
+    const File& file = *find_file(range.offset);
+    const int descriptor = file.descriptor.get();
+    const int result = range.length == kFileSize
+                           ? fdatasync(descriptor)
+                           : sync_range(descriptor, {range.offset % kFileSize, range.length});
+    if (result != 0) record_sync_error(file, errno);
   }
-  return write_back_result_;
+  // A concurrent writeback may have received the error of a sealed block.
+  const std::lock_guard write_back_lock{write_back_mutex_};
+  return check_write_back();
 }
 
 }  // namespace rangefs

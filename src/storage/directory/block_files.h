@@ -2,9 +2,11 @@
 
 #include <atomic>
 #include <mutex>
+#include <shared_mutex>
 
 #include "storage/directory/pending_reads.h"
 #include "storage/directory/residency_reader.h"
+#include "storage/directory/unsynced_writes.h"
 #include "storage/worker.h"
 
 namespace rangefs {
@@ -29,7 +31,8 @@ class BlockFiles {
   void write_back_blocks(Disk::ProgressCallback on_progress);
   IoResult<> check_write_back();
   [[nodiscard]] IoResult<> check_block_file(uint64_t offset) const;
-  IoResult<> sync_blocks();
+  void seal_blocks();
+  IoResult<> sync_sealed_blocks();
   /// The space that is allocated ahead of a growing pool.
   [[nodiscard]] uint64_t get_prepared_size() const;
 
@@ -43,7 +46,6 @@ class BlockFiles {
     UniqueFd descriptor;
     uint64_t initial_size = 0;      ///< Without the hole that `prepare_burst` has left at its end.
     std::shared_ptr<char> mapping;  ///< See `ResidencyReader::map_file`.
-    std::atomic<bool> has_unsynced_writes = false;
   };
 
   /// Null if the file that holds `offset` does not exist.
@@ -54,6 +56,9 @@ class BlockFiles {
   IoResult<> read_file_part(uint64_t offset, std::span<char> output, ReadMode mode);
   /// `flags` are those of sync_file_range(2).
   void write_back_range(DataExtent range, unsigned flags);
+  /// Writes back the queue until `UnsyncedWrites::get_taken_size` has reached `end_size`.
+  void write_back_until(uint64_t end_size, Disk::ProgressCallback on_progress);
+  void record_sync_error(const File& file, int error_number);
   /// Notes a write that has extended a file. Hold `mutex_`.
   void track_growth(DataExtent extent);
   /// Allocates a part of the file and of the page cache ahead of a growing pool. Returns whether it
@@ -72,10 +77,11 @@ class BlockFiles {
   ResidencyReader residency_reader_;
   PendingReads pending_reads_;  ///< Also the cached ones, which can block on some file systems.
   std::mutex mutex_;
-  std::vector<DataExtent> dirty_ranges_;
+  UnsyncedWrites unsynced_writes_{kFileSize};
   /// The kernel reports a writeback error once, to whichever call waits first.
   IoResult<> write_back_result_;
-  std::mutex write_back_mutex_;  ///< Held from such a call until its error is recorded.
+  std::shared_mutex write_back_mutex_;  ///< Shared from such a call until its error is recorded.
+  std::mutex sync_mutex_;  ///< Held from taking the sealed ranges until they are durable.
 
   std::atomic<uint64_t> growth_end_offset_ = 0;  ///< Of the writes that have extended a file.
   uint64_t growth_size_ = 0;

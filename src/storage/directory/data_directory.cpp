@@ -184,7 +184,16 @@ class DataDirectory final : public Disk {
     return block_files_->check_block_file(offset);
   }
   IoResult<> sync_blocks() override {
-    return history_files_->sync_blocks().and_then([&] { return block_files_->sync_blocks(); });
+    seal_blocks();
+    return sync_sealed_blocks();
+  }
+  void seal_blocks() override {
+    history_files_->seal_blocks();
+    block_files_->seal_blocks();
+  }
+  IoResult<> sync_sealed_blocks() override {
+    return history_files_->sync_sealed_blocks().and_then(
+        [&] { return block_files_->sync_sealed_blocks(); });
   }
 
   IoResult<> read_checkpoints(RecordVisitor visitor) override {

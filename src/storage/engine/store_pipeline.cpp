@@ -332,7 +332,7 @@ bool StorePipeline::run_apply_step() {
   }
   { const std::lock_guard turnstile{apply_turnstile_}; }
   const bool has_applied = apply_frames(may_lag ? kCatchUpBatchBytes : SIZE_MAX);
-  if (has_applied && checkpointer_->has_work()) checkpoint_worker_.wake();
+  if (has_applied && checkpointer_->handle_written_blocks()) checkpoint_worker_.wake();
   // It frees the blocks of large deleted files.
   if (has_applied && space_.refuses_growth()) maintenance_worker_.wake();
   // Small batches would rewrite a block, or a file's block map, for each change.
@@ -382,7 +382,7 @@ bool StorePipeline::run_maintenance_step() {
   const std::optional<Duration> archive_pause = run_archive_slice();
   if (has_worked || archive_pause) {
     space_.refresh_space();
-    if (checkpointer_->has_work()) checkpoint_worker_.wake();
+    if (checkpointer_->handle_written_blocks()) checkpoint_worker_.wake();
     // The apply thread needs the state's mutex too.
     maintenance_worker_.sleep_for(has_worked ? archive_time - start_time : *archive_pause);
     return true;

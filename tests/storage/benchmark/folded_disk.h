@@ -31,7 +31,7 @@ class FoldedDisk final : public Disk {
   void reset_call_times() {
     times_.clear();
     for (const char* name :
-         {"write_log", "sync_log", "write_log_mark_copy", "write_back_blocks", "sync_blocks",
+         {"write_log", "sync_log", "write_log_mark_copy", "write_back_blocks", "sync_sealed_blocks",
           "append_checkpoint", "stage_checkpoint", "commit_staged_checkpoints"}) {
       times_.try_emplace(name);
     }
@@ -101,8 +101,12 @@ class FoldedDisk final : public Disk {
     times_.at("write_back_blocks").measure_call([&] { base_->write_back_blocks(on_progress); });
   }
   IoResult<> check_write_back() override { return base_->check_write_back(); }
-  IoResult<> sync_blocks() override {
-    return times_.at("sync_blocks").measure_call([&] { return base_->sync_blocks(); });
+  IoResult<> sync_blocks() override { return base_->sync_blocks(); }
+  void seal_blocks() override { base_->seal_blocks(); }
+  IoResult<> sync_sealed_blocks() override {
+    return times_.at("sync_sealed_blocks").measure_call([&] {
+      return base_->sync_sealed_blocks();
+    });
   }
   IoResult<> read_checkpoints(RecordVisitor visitor) override {
     return base_->read_checkpoints(visitor);

@@ -34,6 +34,7 @@ void MemoryDisk::File::erase(uint64_t offset, uint64_t end_offset) {
 }
 
 void MemoryDisk::File::persist(std::mt19937_64& random, uint64_t survival_percent) {
+  sealed_count_ = 0;
   for (const auto& [offset, block] : std::exchange(unsynced_changes_, {})) {
     if (!block) {
       if (random() % 100 < survival_percent) durable_blocks_.erase(offset);
@@ -51,7 +52,15 @@ void MemoryDisk::File::persist(std::mt19937_64& random, uint64_t survival_percen
 }
 
 void MemoryDisk::File::sync() {
-  for (const auto& [offset, block] : std::exchange(unsynced_changes_, {})) {
+  seal();
+  sync_sealed();
+}
+
+void MemoryDisk::File::sync_sealed() {
+  const auto changes = std::exchange(unsynced_changes_, {});
+  const size_t count = std::exchange(sealed_count_, 0);
+  for (const auto& change : std::span{changes}.subspan(count)) unsynced_changes_.push_back(change);
+  for (const auto& [offset, block] : std::span{changes}.first(count)) {
     if (block) {
       durable_blocks_[offset] = block;
     } else {
@@ -297,6 +306,20 @@ IoResult<> MemoryDisk::sync_blocks() {
   const std::lock_guard lock{mutex_};
   RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kSyncData));
   pool_.sync();
+  return {};
+}
+
+void MemoryDisk::seal_blocks() {
+  std::unique_lock lock{mutex_};
+  pool_.seal();
+  lock.unlock();
+  if (seal_hook) seal_hook();
+}
+
+IoResult<> MemoryDisk::sync_sealed_blocks() {
+  const std::lock_guard lock{mutex_};
+  RANGEFS_RETURN_IF_ERROR(begin_operation(DiskOperation::kSyncData));
+  pool_.sync_sealed();
   return {};
 }
 

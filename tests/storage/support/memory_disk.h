@@ -59,6 +59,8 @@ class MemoryDisk final : public Disk {
   uint64_t get_pool_bytes();
   /// If set before the store is opened, runs as `write_back_blocks`.
   std::function<void(ProgressCallback)> write_back_hook;
+  /// If set before the store is opened, runs at the end of `seal_blocks`.
+  std::function<void()> seal_hook;
   /// If set before the store is opened, runs at the start of `append_checkpoint`.
   std::function<void()> checkpoint_hook;
   /// If set, tells whether a read of the block at `offset` fails with kIo. Runs under the mutex.
@@ -84,6 +86,8 @@ class MemoryDisk final : public Disk {
     if (write_back_hook) write_back_hook(on_progress);
   }
   IoResult<> sync_blocks() override;
+  void seal_blocks() override;
+  IoResult<> sync_sealed_blocks() override;
   IoResult<> read_checkpoints(RecordVisitor visitor) override;
   IoResult<> append_checkpoint(std::string_view record) override;
   IoResult<> replace_checkpoints(std::string_view record) override;
@@ -103,6 +107,8 @@ class MemoryDisk final : public Disk {
     void erase(uint64_t offset, uint64_t end_offset);
     /// Persists each unsynced sector with probability `survival_percent`, and forgets the others.
     void persist(std::mt19937_64& random, uint64_t survival_percent);
+    void seal() { sealed_count_ = unsynced_changes_.size(); }
+    void sync_sealed();
     void sync();
     [[nodiscard]] const Blocks& get_blocks() const { return cached_blocks_; }
 
@@ -113,6 +119,7 @@ class MemoryDisk final : public Disk {
     Blocks durable_blocks_;
     /// The new contents of the block at an offset; null if it is erased.
     std::vector<Blocks::value_type> unsynced_changes_;
+    size_t sealed_count_ = 0;  ///< Of `unsynced_changes_`.
   };
 
   struct InjectedFailure {
