@@ -218,6 +218,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [The close at ten times the size](measurements/ten-times-close.md)
 - [The close after the fixes of 0.5.0's faults](measurements/the-close-after-the-fixes-of-0-5-0.md)
 - [Where the time goes in a group](measurements/where-the-time-goes-in-a-group.md)
+- [Where the time goes in the close with 1 MiB in each file](measurements/where-the-time-goes-with-1-mib-files.md)
 - [Where the close's time goes](measurements/where-the-time-goes.md)
 
 ## bugs/access
