@@ -83,6 +83,8 @@ void fill_store(const BenchmarkSettings& settings, bool writes_data = true) {
   for (uint64_t index = 0; index < settings.file_count; ++index) {
     const auto file = store->create_file(kRootFileId, fmt::format("ledger-{:06}.dat", index),
                                          {.metadata = {.size = size}});
+    // Otherwise each update would count as filling a hole, and rewrite a row of allocated blocks.
+    if (!writes_data) RANGEFS_CHECK(store->allocate_range(file->metadata.file_id, {0, size}));
     for (uint64_t offset = 0; writes_data && file && settings.record_spacing == 1 && offset < size;
          offset += data.size()) {
       write_blocking(*store, {file->metadata.file_id, offset}, data);
