@@ -19,6 +19,7 @@
 #include "mount/fuse/request_loop.h"
 #include "mount/handlers/request_dispatcher.h"
 #include "mount/kernel_mount.h"
+#include "mount/mount_table_monitor.h"
 #include "mount/mountpoint.h"
 #include "mount/suspend_monitor.h"
 
@@ -195,14 +196,17 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     spdlog::info("mounted {} at {}", options.source, options.mountpoint);
     const ExitWatchdog watchdog(fuse_session_fd(session.get()), kernel_mount->get_device());
     dispatcher.attribute_handler.finish_startup(root.attributes);
+    MountTableMonitor table_monitor(scheduler, services.fence_publisher);
     on_mounted();
 
     SuspendMonitor suspend_monitor(client);
     std::array descriptors{pollfd{signal_descriptor.get(), POLLIN, 0},
-                           pollfd{loop.get_stop_descriptor(), POLLIN, 0}, pollfd{}};
+                           pollfd{loop.get_stop_descriptor(), POLLIN, 0}, pollfd{},
+                           table_monitor.get_poll_entry()};
     while (descriptors[0].revents == 0 && descriptors[1].revents == 0) {
       descriptors[2] = suspend_monitor.process_messages();
       poll(descriptors.data(), descriptors.size(), suspend_monitor.get_poll_timeout_ms());
+      if (descriptors[3].revents != 0) table_monitor.handle_change();
     }
     if (signalfd_siginfo received{};
         (descriptors[0].revents & POLLIN) != 0 &&

@@ -48,6 +48,9 @@ class MountRecord {
   /// Like `list_records`, for all mountpoints of this record. Includes this one.
   [[nodiscard]] tl::expected<std::vector<MountRecord>, std::string> list_records_at_its_paths()
       const;
+  /// Creates aliases: symbolic links with this record's name and a suffix.
+  [[nodiscard]] tl::expected<void, std::string> add_mountpoint(
+      const std::filesystem::path& mountpoint) const;
 
   [[nodiscard]] dev_t get_device() const { return device_; }
   /// True unless the record has been removed or its file system has ended.
@@ -71,9 +74,6 @@ class MountRecord {
   static tl::expected<std::vector<Link>, std::string> list_links(uid_t owner_id);
   static std::vector<MountRecord> select_records(const std::vector<Link>& links,
                                                  const std::set<std::string>& locations);
-  /// Creates aliases: symbolic links with this record's name and a suffix.
-  [[nodiscard]] tl::expected<void, std::string> add_mountpoint(
-      const std::filesystem::path& mountpoint) const;
 
   std::filesystem::path path_;
   dev_t device_;

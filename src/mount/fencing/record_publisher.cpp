@@ -5,8 +5,24 @@
 #include <algorithm>
 
 #include "mount/fencing/fence_report.h"
+#include "mount/process/mount_table.h"
 
 namespace rangefs::mount {
+
+void RecordPublisher::record_mountpoints() {
+  std::unique_lock lock{mutex_};
+  std::vector<MountRecord> records = predecessors_;
+  lock.unlock();
+  if (!state_) return;
+  records.push_back(state_->get_record());
+  for (const MountEntry& entry : read_mount_table()) {
+    if (entry.device != records.back().get_device()) continue;
+    for (const MountRecord& record : records) {
+      const auto added = record.add_mountpoint(entry.mountpoint);
+      if (!added) spdlog::error("{}", added.error());
+    }
+  }
+}
 
 bool RecordPublisher::has_predecessor_with_locker() {
   const std::lock_guard lock{mutex_};

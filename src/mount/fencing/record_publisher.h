@@ -19,6 +19,10 @@ class RecordPublisher final : public FencePublisher {
     predecessors_ = std::move(predecessors);
   }
 
+  /// Adds each path at which the mount table has this mount, which `mount` can move or bind, to its
+  /// record and to those of its predecessors. Can wait for the file systems above those paths.
+  void record_mountpoints();
+
   [[nodiscard]] bool has_predecessor_with_locker() override;
   bool write_has_locker(bool has_locker) override;
   void report_fence(bool is_fenced, const std::set<ino_t>& inode_numbers) override;
