@@ -109,15 +109,18 @@ void PageReadHandler::confirm_short_read(const std::shared_ptr<PageRead>& read, 
     client_.call_after(kFirstRetryDelay * (1 << read->retry_count++),
                        [=, this] { start_read(read); });
   };
+  const auto cached_size = std::make_shared<std::optional<uint64_t>>();
+  const auto compare_size = [=, this] {
+    if (!*cached_size) return reply_unconfirmed_read(read, read_size);
+    **cached_size <= read->offset + read_size ? reply_read(read, read_size) : retry();
+  };
   scheduler_.submit_task(
       get_size_queue_id(read->inode->node_id, ++last_queue_serial_),
       [=, this] {
-        return services_.kernel_cache.read_cached_size(*read->inode).value_or(0) <=
-               read->offset + read_size;
+        *cached_size = services_.kernel_cache.read_cached_size(*read->inode);
+        return true;
       },
-      [=, this](bool is_confirmed) {
-        client_.call_after({}, [=, this] { is_confirmed ? reply_read(read, read_size) : retry(); });
-      });
+      [=, this](bool /*has_run*/) { client_.call_after({}, compare_size); });
 }
 
 // A local disk too can show zeros in the rest of the last page. A larger read is a readahead, which

@@ -155,14 +155,24 @@ std::optional<uint64_t> FuseKernelCache::read_cached_size(const Inode& inode) {
     }
     return read_cached_status(path + "-cached", cached);
   });
-  return has_size ? std::optional<uint64_t>{cached.stx_size} : std::nullopt;
+  if (has_size) return cached.stx_size;
+  const auto path = find_descriptor_path({device_, inode.inode_number});
+  // The descriptor can have been reused.
+  if (!path || !read_cached_status(*path, cached) || cached.stx_ino != inode.inode_number ||
+      makedev(cached.stx_dev_major, cached.stx_dev_minor) != device_) {
+    return std::nullopt;
+  }
+  return cached.stx_size;
 }
 
 bool FuseKernelCache::report_size(const Inode& inode) {
-  return call_with_path(inode, /*sets_size=*/true, [](const std::string& path) {
+  bool is_attached = false;
+  const bool is_reported = call_with_path(inode, /*sets_size=*/true, [&](const std::string& path) {
+    is_attached = true;
     struct statx cached {};
     return read_cached_status(fmt::format("{}-{}", path, gettid() % kReportNameCount), cached);
   });
+  return is_attached ? is_reported : refresh_through_any_process(inode.inode_number);
 }
 
 bool FuseKernelCache::refresh_permissions(Inode& inode) {

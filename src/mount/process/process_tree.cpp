@@ -71,6 +71,18 @@ std::vector<FileIdentity> list_open_files(pid_t thread_id) {
   return files;
 }
 
+std::optional<std::string> find_descriptor_path(const FileIdentity& file) {
+  for (const pid_t process_id : list_process_ids()) {
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", process_id), error),
+         end;
+         entry != end; entry.increment(error)) {
+      if (read_file_identity(entry->path().c_str()) == file) return entry->path();
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<FileIdentity> read_file_identity(const char* path) {
   const auto status = read_cached_status(path);
   if (!status) return std::nullopt;

@@ -36,6 +36,9 @@ struct FileIdentity {
 /// for an execve of that process.
 [[nodiscard]] std::vector<FileIdentity> list_open_files(pid_t thread_id);
 
+/// The path in /proc of a descriptor of `file`, in any process. Has the same properties.
+[[nodiscard]] std::optional<std::string> find_descriptor_path(const FileIdentity& file);
+
 /// These send no request to the file system of `path`.
 [[nodiscard]] std::optional<FileIdentity> read_file_identity(const char* path);
 [[nodiscard]] std::optional<dev_t> read_device_number(const char* path);
