@@ -69,7 +69,7 @@ void LookupHandler::look_up_name(fuse_req_t request, fuse_ino_t parent, const ch
   if (const auto cached = directory_cache_.find_entry(directory, name);
       cached && (directory.is_searchable_by_all ||
                  is_search_checked(directory, credentials_.get_credentials(request)))) {
-    return reply_found_entry(request, directory, name, *cached);
+    return reply_found_entry(request, directory, name, *cached, BootClock::get_recent_time());
   }
   Lookup lookup{.directory = directory.shared_from_this(),
                 .name = name,
@@ -279,23 +279,21 @@ void LookupHandler::reply_lookup(const Lookup& lookup,
   if (!found)
     return (is_in_snapshot ? reply_error : reply_entry_error)(lookup.ticket.request, found.error());
   reply_found_entry(lookup.ticket.request, *lookup.directory, lookup.name, *found,
-                    std::move(link_target));
+                    lookup.arrival_time, std::move(link_target));
 }
 
 void LookupHandler::reply_found_entry(fuse_req_t request, Inode& directory, const std::string& name,
-                                      const DirectoryCache::Entry& found, std::string link_target) {
+                                      const DirectoryCache::Entry& found, TimePoint arrival_time,
+                                      std::string link_target) {
   const pid_t thread_id = fuse_req_ctx(request)->pid;
-  const auto previous = last_lookups_.find_other_entry(thread_id, directory, name, found.node);
+  auto previous = last_lookups_.find_other_entry(thread_id, directory, name, found.node);
+  if (const auto file = thread_id == 0 ? inodes_.find_inode(found.node.handle) : nullptr)
+    previous = last_lookups_.take_anonymous_entry(*file, directory, name, arrival_time);
   if (previous && is_renaming(thread_id))
     return reply_rename_entry(request, directory, name, found, *previous);
   last_lookups_.record_lookup(thread_id, directory, name, found.node);
-  // The call can be a rename. Its repetition finds no source, and other calls do not notice theirs.
-  if (previous && found.node.attributes.type != client::FileType::kDirectory &&
-      found.node.attributes.link_count == 1 &&
-      read_system_call(thread_id).number == SystemCall::kUnknown &&
-      restarted_calls_.may_restart_at({thread_id, directory.node_id, name})) {
-    return static_cast<void>(fuse_reply_err(request, ESTALE));
-  }
+  if (previous && read_system_call(thread_id).number == SystemCall::kUnknown)
+    return reply_possible_rename_entry(request, directory, name, found, *previous);
   if (found.node.attributes.type == client::FileType::kDirectory &&
       inodes_.is_move_blocked(found.node.handle, directory.node_id) && !is_renaming(thread_id)) {
     return reply_blocked_move(request, {thread_id, directory.node_id, name}, found);
@@ -318,6 +316,49 @@ void LookupHandler::reply_blocked_move(fuse_req_t request, const RestartedCallTa
       [=, this](bool is_changed) { client_.call_after({}, [=] { reply(is_changed); }); });
 }
 
+void LookupHandler::check_source_moved(const LastLookupTable::Entry& source,
+                                       const client::Node& file, const client::Caller& caller,
+                                       const std::function<void(bool)>& callback) {
+  const std::shared_ptr<Inode> directory = source.directory.lock();
+  if (!directory) return callback(false);
+  if (file.attributes.link_count == 1 || file.attributes.type == client::FileType::kDirectory)
+    return callback(true);
+  directory_cache_.look_up_entry(*directory, source.name, caller,
+                                 [directory, callback, handle = file.handle](
+                                     const client::Result<DirectoryCache::Entry>& entry) {
+                                   callback(!entry || entry->node.handle != handle);
+                                 });
+}
+
+// If the target has another node ID than the source, the kernel sends the RENAME. A file that is
+// open or special must keep its inode, so ESTALE repeats the call, which then finds no source.
+void LookupHandler::reply_possible_rename_entry(fuse_req_t request, Inode& directory,
+                                                const std::string& name,
+                                                const DirectoryCache::Entry& found,
+                                                const LastLookupTable::Entry& source) {
+  const RestartedCallTable::Call call{fuse_req_ctx(request)->pid, directory.node_id, name};
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
+  const auto reply = [=, this](bool is_moved_source) {
+    if (!interrupts_.finish_request(ticket)) return;
+    const client::FileType type = found.node.attributes.type;
+    if (const auto file = is_moved_source ? inodes_.find_inode(found.node.handle) : nullptr) {
+      if (type == client::FileType::kDirectory) {
+        inodes_.detach_directory(file->handle);
+      } else if (type == client::FileType::kSymlink ||
+                 (type == client::FileType::kRegular && file->open_count == 0)) {
+        inodes_.detach_file(*file);
+      } else if (restarted_calls_.may_restart_at(call)) {
+        return static_cast<void>(fuse_reply_err(request, ESTALE));
+      }
+    }
+    reply_entry(request, call.directory, call.existing_name, found);
+  };
+  // Opens finish on the request loop.
+  check_source_moved(
+      source, found.node, credentials_.get_credentials(request),
+      [=, this](bool is_moved) { client_.call_after({}, [=] { reply(is_moved); }); });
+}
+
 // If the target is reported as absent, the kernel sends the RENAME, and the server decides.
 void LookupHandler::reply_rename_entry(fuse_req_t request, Inode& directory,
                                        const std::string& name, const DirectoryCache::Entry& found,
@@ -338,15 +379,7 @@ void LookupHandler::reply_rename_entry(fuse_req_t request, Inode& directory,
   const EntryName source_name{source_directory->inode_number, inodes_.get_name(*source_directory),
                               source.name};
   const auto check_source = [=, this](bool is_target) {
-    const client::Attributes& attributes = found.node.attributes;
-    if (!is_target || attributes.link_count == 1 ||
-        attributes.type == client::FileType::kDirectory) {
-      return reply(is_target);
-    }
-    directory_cache_.look_up_entry(*source_directory, source.name, caller,
-                                   [=](const client::Result<DirectoryCache::Entry>& entry) {
-                                     reply(!entry || entry->node.handle != found.node.handle);
-                                   });
+    is_target ? check_source_moved(source, found.node, caller, reply) : reply(false);
   };
   client_.call_after(kLinkInspectionTimeout, [reply] { reply(false); });
   scheduler_.submit_task(
@@ -558,6 +591,8 @@ void LookupHandler::reply_entry(fuse_req_t request, fuse_ino_t parent, std::stri
       inodes_.remove_references(entry.ino, 1);
       return restart_call(request, call, entry.ino, found);
     }
+    if (thread_id == 0)
+      last_lookups_.record_anonymous_lookup(inode, inodes_.get_inode(parent), name);
     if (!link_target.empty()) inodes_.set_link_target(inode, std::move(link_target));
     const bool hides_link_count =
         services_.link_removals.must_hide_link_count(inode, node.attributes, thread_id);

@@ -34,6 +34,7 @@ class LookupHandler {
     std::string name;
     client::Caller caller;
     Thread thread;
+    TimePoint arrival_time = BootClock::get_recent_time();
   };
   /// Returns the directories on the path of `call` from the name of `lookup` on, as a hint.
   std::vector<std::string> inspect_call(const Lookup& lookup, const std::optional<OpenCall>& call);
@@ -63,7 +64,16 @@ class LookupHandler {
                     std::string link_target);
   /// Replies with `found`, unless it is the source of the caller's rename, which has just moved.
   void reply_found_entry(fuse_req_t request, Inode& directory, const std::string& name,
-                         const DirectoryCache::Entry& found, std::string link_target = {});
+                         const DirectoryCache::Entry& found, TimePoint arrival_time,
+                         std::string link_target = {});
+  /// Calls `callback` with whether `file`, which a LOOKUP has found under another name, has left
+  /// `source`.
+  void check_source_moved(const LastLookupTable::Entry& source, const client::Node& file,
+                          const client::Caller& caller, const std::function<void(bool)>& callback);
+  /// Like `reply_rename_entry`, for a thread whose system call is unknown.
+  void reply_possible_rename_entry(fuse_req_t request, Inode& directory, const std::string& name,
+                                   const DirectoryCache::Entry& found,
+                                   const LastLookupTable::Entry& source);
   /// For a LOOKUP by a renaming thread that has found the same file as the previous one, `source`.
   void reply_rename_entry(fuse_req_t request, Inode& directory, const std::string& name,
                           const DirectoryCache::Entry& found, const LastLookupTable::Entry& source);

@@ -169,6 +169,7 @@ void NameHandler::change_name(fuse_req_t request, fuse_ino_t parent, const char*
                               client::Callback<Value> callback,
                               const RestartedCallTable::Call& target) {
   const RestartedCallTable::Call call{fuse_req_ctx(request)->pid, parent, existing_name};
+  ++inodes_.get_inode(parent).name_change_count;
   // All threads outside the mount's PID namespace have the ID 0.
   options.no_wait = call.thread_id != 0 && !restarted_calls_.remove_call(call.thread_id);
   auto finish = [=, this, callback = std::move(callback)](client::Result<Value> result) {

@@ -1,10 +1,15 @@
 #include "mount/names/last_lookup_table.h"
 
 namespace rangefs::mount {
+namespace {
+
+/// Between a rename's two lookups, its thread waits only for a CPU.
+constexpr std::chrono::seconds kMaxLookupInterval{5};
+
+}  // namespace
 
 void LastLookupTable::record_lookup(pid_t thread_id, Inode& directory, std::string_view name,
                                     const client::Node& node) {
-  // All threads outside the mount's PID namespace have the ID 0.
   if (thread_id == 0) return;
   const std::lock_guard lock(mutex_);
   if (lookup_by_thread_id_.size() >= cleanup_count_) {
@@ -31,6 +36,33 @@ std::optional<LastLookupTable::Entry> LastLookupTable::find_other_entry(pid_t th
   const Entry& entry = lookup->second.entry;
   if (entry.name == name && entry.directory.lock().get() == &directory) return std::nullopt;
   return entry;
+}
+
+void LastLookupTable::record_anonymous_lookup(Inode& file, Inode& directory,
+                                              std::string_view name) {
+  auto lookup = std::make_unique<Inode::AnonymousLookup>(
+      Inode::AnonymousLookup{directory.weak_from_this(), std::string{name},
+                             directory.name_change_count, BootClock::get_recent_time()});
+  const std::lock_guard lock(mutex_);
+  file.anonymous_lookup = std::move(lookup);
+}
+
+std::optional<LastLookupTable::Entry> LastLookupTable::take_anonymous_entry(
+    Inode& file, const Inode& directory, std::string_view name, TimePoint arrival_time) {
+  const std::lock_guard lock(mutex_);
+  if (!file.anonymous_lookup) return std::nullopt;
+  const std::shared_ptr<Inode> source_directory = file.anonymous_lookup->directory.lock();
+  if (source_directory && source_directory->handle == directory.handle &&
+      file.anonymous_lookup->name == name) {
+    return std::nullopt;
+  }
+  const auto lookup = std::move(file.anonymous_lookup);
+  // A rename keeps its source's directory locked.
+  if (!source_directory || source_directory->name_change_count != lookup->name_change_count ||
+      arrival_time > lookup->reply_time + kMaxLookupInterval) {
+    return std::nullopt;
+  }
+  return Entry{source_directory, std::move(lookup->name)};
 }
 
 }  // namespace rangefs::mount

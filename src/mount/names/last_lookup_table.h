@@ -28,6 +28,15 @@ class LastLookupTable {
                                                       std::string_view name,
                                                       const client::Node& node);
 
+  /// All threads outside the mount's PID namespace have the ID 0, so their lookups are kept by
+  /// file.
+  void record_anonymous_lookup(Inode& file, Inode& directory, std::string_view name);
+  /// Removes the latest such lookup of `file`, unless it is of `name`. Returns its entry if that
+  /// can be the source of a rename whose LOOKUP of the target `name` arrived at `arrival_time`.
+  [[nodiscard]] std::optional<Entry> take_anonymous_entry(Inode& file, const Inode& directory,
+                                                          std::string_view name,
+                                                          TimePoint arrival_time);
+
  private:
   static constexpr size_t kMinCleanupCount = 1024;
 

@@ -92,10 +92,22 @@ struct Inode : std::enable_shared_from_this<Inode> {
   /// value from before the latest watch was requested, is the same.
   std::atomic<uint64_t> watch_generation = 1;
   std::atomic<uint64_t> watched_generation = 0;
-  /// A regular file that has another node ID now. All descriptions of this one are lost.
+  /// A file that has another node ID now. All descriptions of this one are lost.
   std::atomic<bool> is_detached = false;
   std::atomic<bool> is_wal_index = false;  ///< SQLite has requested a lock on it.
   WalIndexMemory wal_index_memory;
+
+  /// Of a directory: the RENAME, UNLINK and LINK requests for which the kernel has locked it.
+  std::atomic<uint64_t> name_change_count = 0;
+
+  struct AnonymousLookup {
+    std::weak_ptr<Inode> directory;
+    std::string name;
+    uint64_t name_change_count = 0;  ///< Of `directory`.
+    TimePoint reply_time;
+  };
+  /// The latest by a thread without an ID. Guarded by the LastLookupTable's mutex.
+  std::unique_ptr<AnonymousLookup> anonymous_lookup;
 
   // Guarded by the WalIndexRegistry's mutex.
   absl::flat_hash_set<size_t> name_keys;  ///< Hashes of the names that the kernel has used.

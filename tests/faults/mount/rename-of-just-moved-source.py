@@ -21,12 +21,15 @@ CASES = {
     "descriptors": ("new/source-3", "claimed/source-3", True),
     "several links": ("new/source-4", "claimed/source-4", False),
     "directory": ("new/source-5", "new/target-5", False),
+    "known target": ("new/source-6", "new/target-6", False),
+    "open file": ("new/source-7", "new/target-7", False),
 }
 SETUP_CODE = """
 os.makedirs('private/new'); os.mkdir('private/claimed'); os.chmod('private', 0o700)
 os.chdir('private')
 for index in range(1, 5): write_file(f'new/source-{index}', b'job')
 os.link('new/source-4', 'link'); os.link('link', 'second-link'); os.mkdir('new/source-5')
+for name in 'source-6', 'target-6', 'other-7': write_file(f'new/{name}', b'job')
 """
 
 
@@ -53,6 +56,11 @@ def rename_moved_sources():
             if has_descriptors:
                 loser.check_code("new, claimed = (os.open(name, 0) for name in ('new', 'claimed'))")
                 own_call = f"os.rename({name!r}, {name!r}, src_dir_fd=new, dst_dir_fd=claimed)"
+            if case == "known target":
+                loser.check_code(f"target = os.open({target!r}, os.O_PATH)")
+            if case == "open file":
+                loser.check_code("job = os.open('new/other-7', os.O_RDONLY)")
+                winner.check_code(f"os.rename('new/other-7', {source!r})")
             if IS_CONTROL:
                 winner.check_code(call)
                 loser.send_code(own_call)
