@@ -10,6 +10,9 @@ The kernel then sends the RENAME, and the server decides. For a file with severa
 For a caller whose system call is unknown, the file gets a new node ID. The kernel then sees two inodes and sends the RENAME, and any other call just uses the new one.
 Callers outside the mount's PID namespace all have the ID 0, so their latest lookup is kept by file. It counts for 5 s, and only until the next local change of
 a name in its directory, which a rename keeps locked. A file that is open or special must keep its inode, so its caller gets `ESTALE`, which repeats the call.
+So does a directory within one parent, unless the kernel has another directory at the target. Between two parents, the kernel itself gives `ESTALE`.
+
+**A wrong guess:** At first every directory got a new node ID too. `getcwd` in a moved directory then kept its old path, and `mount/getcwd-after-mkdir-of-moved-directory --untraceable` failed.
 
 **A mistake:** The first version identified the target by resolving its parent in a thread of the mount. It passed the tester's script, whose server does not squash root. But a squashed mount
 may not search a private directory, and four of five forced cases still failed. The names now decide, and only a descriptor, `.` or the mount's root is resolved.
@@ -19,6 +22,6 @@ the kernel takes the error as a failed revalidation, and looks the name up again
 
 **Tests:** `mount/racing_renames_both_succeed` and `mount/rename-of-just-moved-source`, both also with `--untraceable`.
 
-**Cost:** After such a lookup, inotify watches of the moved file, and working directories in a moved directory, stay with the old inode.
+**Cost:** After such a lookup, inotify watches of the moved file stay with the old inode. If the call is a `mkdir` or `link` onto the new name of a directory or an open file, it gets `ESTALE` instead of `EEXIST`, once.
 
 **What remains:** An untraceable caller, a source that is special or open on that mount, and a target for which the kernel had an entry, all together.

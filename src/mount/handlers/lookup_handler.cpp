@@ -292,7 +292,11 @@ void LookupHandler::reply_found_entry(fuse_req_t request, Inode& directory, cons
   if (previous && is_renaming(thread_id))
     return reply_rename_entry(request, directory, name, found, *previous);
   last_lookups_.record_lookup(thread_id, directory, name, found.node);
-  if (previous && read_system_call(thread_id).number == SystemCall::kUnknown)
+  // During a rename, the kernel itself fails the move of a directory's entry to another parent.
+  if (previous &&
+      (found.node.attributes.type != client::FileType::kDirectory ||
+       previous->directory.lock().get() == &directory) &&
+      read_system_call(thread_id).number == SystemCall::kUnknown)
     return reply_possible_rename_entry(request, directory, name, found, *previous);
   if (found.node.attributes.type == client::FileType::kDirectory &&
       inodes_.is_move_blocked(found.node.handle, directory.node_id) && !is_renaming(thread_id)) {
@@ -330,8 +334,9 @@ void LookupHandler::check_source_moved(const LastLookupTable::Entry& source,
                                  });
 }
 
-// If the target has another node ID than the source, the kernel sends the RENAME. A file that is
-// open or special must keep its inode, so ESTALE repeats the call, which then finds no source.
+// If the target has another node ID than the source, the kernel sends the RENAME. An open file, a
+// special one and a directory should keep their inode, so ESTALE repeats the call, which then finds
+// no source. For a target of which the kernel has an entry, ESTALE would repeat only the LOOKUP.
 void LookupHandler::reply_possible_rename_entry(fuse_req_t request, Inode& directory,
                                                 const std::string& name,
                                                 const DirectoryCache::Entry& found,
@@ -342,8 +347,9 @@ void LookupHandler::reply_possible_rename_entry(fuse_req_t request, Inode& direc
     if (!interrupts_.finish_request(ticket)) return;
     const client::FileType type = found.node.attributes.type;
     if (const auto file = is_moved_source ? inodes_.find_inode(found.node.handle) : nullptr) {
-      if (type == client::FileType::kDirectory) {
-        inodes_.detach_directory(file->handle);
+      const auto known = inodes_.find_directory(call.directory, name);
+      if (type == client::FileType::kDirectory && known) {
+        if (known != file) inodes_.detach_directory(file->handle);
       } else if (type == client::FileType::kSymlink ||
                  (type == client::FileType::kRegular && file->open_count == 0)) {
         inodes_.detach_file(*file);

@@ -22,6 +22,8 @@ CASES = {
     "several links": ("new/source-4", "claimed/source-4", False),
     "directory": ("new/source-5", "new/target-5", False),
     "known target": ("new/source-6", "new/target-6", False),
+    "directory in another parent": ("new/source-8", "claimed/source-8", False),
+    "known directory": ("new/source-9", "new/target-9", False),
     "open file": ("new/source-7", "new/target-7", False),
 }
 SETUP_CODE = """
@@ -30,6 +32,7 @@ os.chdir('private')
 for index in range(1, 5): write_file(f'new/source-{index}', b'job')
 os.link('new/source-4', 'link'); os.link('link', 'second-link'); os.mkdir('new/source-5')
 for name in 'source-6', 'target-6', 'other-7': write_file(f'new/{name}', b'job')
+for name in 'source-8', 'source-9', 'target-9': os.mkdir(f'new/{name}')
 """
 
 
@@ -56,7 +59,7 @@ def rename_moved_sources():
             if has_descriptors:
                 loser.check_code("new, claimed = (os.open(name, 0) for name in ('new', 'claimed'))")
                 own_call = f"os.rename({name!r}, {name!r}, src_dir_fd=new, dst_dir_fd=claimed)"
-            if case == "known target":
+            if case.startswith("known"):
                 loser.check_code(f"target = os.open({target!r}, os.O_PATH)")
             if case == "open file":
                 loser.check_code("job = os.open('new/other-7', os.O_RDONLY)")
