@@ -6,8 +6,9 @@
 
 **Fix:** A file counts its opens by caller. The reopen tries those callers in turn, each for its own access: first for reading, and then for writing.
 
-**Limit:** If a user who still has the file open for writing has lost that permission, and no other writer has it open, all descriptors of the file fail.
+If a user who still had the file open for writing had lost that permission, and no other writer had it open, all descriptors of the file still failed.
+The file now stays open for reading. That writer's changes and exclusive locks fail with `EACCES`, until another open for writing succeeds.
 
 **Cost:** One allocation for each open file.
 
-**Test:** `mount/reopen_uses_another_users_credentials`, also with `--write-only`.
+**Test:** `mount/reopen_uses_another_users_credentials`, also with `--write-only` and `--remaining-writer`.

@@ -49,6 +49,11 @@ class ReopenRequest final : public Request {
         credentials = attempts_.back().credentials;
         return core_.session.retry_later(shared_from_this());
       }
+      // The readers continue. `check_open` refuses the writers until a later open has that access.
+      if (reply.get_status() == nfs::Status::kAccess && granted_access_ == nfs::kShareRead) {
+        file_->share_access = nfs::kShareRead;
+        return complete_open();
+      }
       is_opening_for_reading_ = reply.get_status() == nfs::Status::kGrace &&
                                 !is_read_open_decided_ &&
                                 (file_->share_access & nfs::kShareWrite) != 0;
@@ -61,16 +66,9 @@ class ReopenRequest final : public Request {
       return handle_read_open(reply, result);
     }
     file_->open_stateid = make_unversioned(result.stateid);
-    file_->open_epoch = epoch_;
     core_.session.record_unrecorded_changes();
     accept_delegation(core_, file_->handle, result.delegation, reply);
-    if (file_->final_error) {
-      close_at_server(core_, file_, nullptr);
-    } else {
-      file_->final_deadline = TimePoint::max();
-    }
-    core_.schedule_advance(*file_);
-    finish();
+    complete_open();
   }
 
   void handle_failure(const Error& error) override {
@@ -110,6 +108,17 @@ class ReopenRequest final : public Request {
       submit_deferred_requests(core_);
     }
     core_.session.retry_later(shared_from_this());
+  }
+
+  void complete_open() {
+    file_->open_epoch = epoch_;
+    if (file_->final_error) {
+      close_at_server(core_, file_, nullptr);
+    } else {
+      file_->final_deadline = TimePoint::max();
+    }
+    core_.schedule_advance(*file_);
+    finish();
   }
 
   void finish() {

@@ -183,7 +183,11 @@ Result<void> check_open(const CoreState& core, const OpenInstance& open, uint32_
   if (open.is_closed) return make_bad_file_error("the file is closed");
   if (core.final_error) return tl::make_unexpected(*core.final_error);
   if (open.file->final_error) return tl::make_unexpected(*open.file->final_error);
-  if ((share_access & ~open.share_access) == 0) return {};
+  if ((share_access & ~open.share_access) == 0) {
+    if ((share_access & ~open.file->share_access & nfs::kShareWrite) == 0) return {};
+    return tl::make_unexpected(
+        make_errno_error(EACCES, "the server refused to reopen the file for writing"));
+  }
   return make_bad_file_error(share_access == nfs::kShareRead ? "the file is not open for reading"
                                                              : "the file is not open for writing");
 }
