@@ -3,6 +3,33 @@
 #include "mount/handlers/data_handler.h"
 
 namespace rangefs::mount {
+namespace {
+
+/// Overwrites the data from `offset` to `end_offset` with zeros, and leaves the holes.
+void write_zeros(const client::File& file, uint64_t offset, uint64_t end_offset,
+                 const client::Callback<void>& callback) {
+  static std::array<std::byte, size_t{1} << 20> zeros{};
+  if (offset >= end_offset) return callback({});
+  const auto finish = [callback](const client::Error& error) {
+    callback(client::get_errno(error) == ENXIO ? client::Result<void>{}
+                                               : tl::make_unexpected(error));
+  };
+  file.find_data_async(offset, [=](const client::Result<uint64_t>& data_offset) {
+    if (!data_offset) return finish(data_offset.error());
+    if (*data_offset >= end_offset) return callback({});
+    file.find_hole_async(*data_offset, [=](const client::Result<uint64_t>& hole_offset) {
+      if (!hole_offset) return finish(hole_offset.error());
+      const size_t size = std::min(zeros.size(), std::min(*hole_offset, end_offset) - *data_offset);
+      file.write_async(*data_offset, std::span{zeros}.first(size), kWriteStability,
+                       [=](const client::Result<void>& result) {
+                         result ? write_zeros(file, *data_offset + size, end_offset, callback)
+                                : callback(result);
+                       });
+    });
+  });
+}
+
+}  // namespace
 
 void DataHandler::read_file(fuse_req_t request, fuse_ino_t node_id, size_t size, off_t offset,
                             fuse_file_info* info) {
@@ -73,15 +100,24 @@ void DataHandler::allocate_range(fuse_req_t request, fuse_ino_t node_id, int mod
       reply(error_number == EDQUOT || error_number == ENOSPC ? client::Result<void>{} : result);
     });
   };
-  const auto zero_range = [=, this, &inode](const client::Result<void>& allocated) {
-    if (!allocated) return reply(allocated);
+  const auto punch_hole = [=, this, &inode] {
     file.deallocate_async(range, [=, this, &inode](const client::Result<void>& result) {
       if (!result) return reply(result);
       mapping_handler_.drop_changed_pages(inode, range, allocate_again);
     });
   };
+  if (!extends_file) return punch_hole();
+  // A quota could refuse to allocate a hole again, but refuses no write to an allocated range. Only
+  // a full disk does, which still accepts a hole.
+  const auto finish_writes = [=, this, &inode](const client::Result<void>& result) {
+    if (!result && client::get_errno(result.error()) == ENOSPC) return punch_hole();
+    mapping_handler_.drop_changed_pages(inode, range, [=] { reply(result); });
+  };
   // The allocation comes first, so that a lack of space fails the call before any data is gone.
-  extends_file ? file.allocate_async(range, zero_range) : zero_range({});
+  file.allocate_async(range, [=](const client::Result<void>& allocated) {
+    allocated ? write_zeros(file, range.offset, range.offset + range.length, finish_writes)
+              : reply(allocated);
+  });
 }
 
 // After EOPNOTSUPP, the kernel makes this one copy with reads and writes. Otherwise it treats the

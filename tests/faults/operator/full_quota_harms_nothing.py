@@ -80,7 +80,7 @@ def check_zero_range(workspace):
     for limit, length, expected_status, expected_data, expected_used_bytes in (
         (BLOCK_SIZE, 2 * BLOCK_SIZE, 1, PAYROLL, BLOCK_SIZE),
         (2 * BLOCK_SIZE, 2 * BLOCK_SIZE, 0, bytes(2 * BLOCK_SIZE), 2 * BLOCK_SIZE),
-        (0, BLOCK_SIZE, 0, bytes(2 * BLOCK_SIZE), BLOCK_SIZE),
+        (0, BLOCK_SIZE, 0, bytes(2 * BLOCK_SIZE), 2 * BLOCK_SIZE),
     ):
         run_admin(server, "set-quota", "/", "--bytes", limit)
         status = run_fallocate(path, "--zero-range", "--length", length)
