@@ -25,6 +25,7 @@ class CacheCoherenceTest : public testing::Test, protected FakeMount {
     for (const auto& callback : std::exchange(server.pending_lists, {})) {
       callback(client::ChangedFiles{});
     }
+    scheduler.advance_time(10s);
   }
 
   std::shared_ptr<Inode> open_file(NodeId node_id, pid_t process_id, uint32_t group_index = 0) {
@@ -114,6 +115,22 @@ TEST_F(CacheCoherenceTest, PastTheLeaseDeadlineOnlyTheUsersOfThatGroupWait) {
   scheduler.advance_time(10s);
   EXPECT_EQ(*user_outcome, std::nullopt);
   server.is_reachable = true;
+}
+
+TEST_F(CacheCoherenceTest, SizeInAnUnreachableGroupExceedsEveryOffsetUntilThatGroupAnswers) {
+  const auto guard = open_file(2, kBystanderId);
+  const auto ledger = open_file(3, kUserId, /*group_index=*/1);
+  const uint64_t size = kernel.sizes[ledger->node_id];
+  server.is_reachable = false;
+  server.is_past_lease_deadline = true;
+  coherence_.handle_event({.type = client::EventType::kLeaseExpired, .file = {.group_index = 1}});
+  const Outcome outcome = grant_lock(guard, kBystanderId);
+  scheduler.advance_time();
+  EXPECT_EQ(*outcome, 0);
+  EXPECT_GT(kernel.sizes[ledger->node_id], uint64_t{1} << 44);
+  server.is_reachable = true;
+  finish_work();
+  EXPECT_EQ(kernel.sizes[ledger->node_id], size);
 }
 
 TEST_F(CacheCoherenceTest, GrantWaitsForTheSizeAndPagesOfAnotherFile) {

@@ -158,6 +158,10 @@ class FakeKernelCache final : public KernelCache {
     sizes[inode.node_id] = server_.sizes[inode.node_id];
     return true;
   }
+  bool raise_size(NodeId node_id, uint64_t size) override {
+    sizes[node_id] = std::max(sizes[node_id], size);
+    return true;
+  }
   bool wait_for_inode_lock(const Inode& /*inode*/, const LockedAction& /*action*/) override {
     return !is_detached;
   }

@@ -19,7 +19,7 @@ An update records whether the size and the pages are still stale, and a timer ex
 | The inode's lock, which a blocked write or `chmod` holds | Refreshes again. That call's request shows that the earlier ones can undo nothing. |
 | A truncation, `fallocate` or copy | Lets the grants wait. The kernel takes no size. |
 | A write-back, for 1 s | Lets only the file's users wait, as before. A dirty page cannot be dropped. |
-| Another group that is down | The same for the size. Its pages are dropped. |
+| Another group that is down | Drops the pages, and [raises the size past every offset](../../bugs/mount/other-process-mapping-stale-after-grant.md#a-file-in-a-group-that-is-down) unless the file is open for writing. |
 
 My first version lacked the second row. A forced case then showed a lock that timed out at 20 s, where 0.5.0 granted it at once, over old bytes and zeros.
 The last two rows are what remains of the old rule, and the manual lists them.

@@ -100,8 +100,9 @@ ssize_t KernelChannel::write_reply(int descriptor, iovec* parts, int part_count,
 }
 
 void KernelChannel::reply_open(fuse_req_t request, uint64_t file_handle,
-                               const fuse_entry_param* entry, bool is_cached) {
-  const fuse_file_info info{.direct_io = is_cached ? 0U : 1U, .fh = file_handle};
+                               const fuse_entry_param* entry, bool is_cached, bool keeps_pages) {
+  const fuse_file_info info{
+      .direct_io = is_cached ? 0U : 1U, .keep_cache = keeps_pages ? 1U : 0U, .fh = file_handle};
   additional_open_flags = FOPEN_PARALLEL_DIRECT_WRITES;
   entry != nullptr ? fuse_reply_create(request, entry, &info) : fuse_reply_open(request, &info);
   additional_open_flags = 0;
@@ -120,6 +121,14 @@ bool KernelChannel::can_invalidate_lookup(fuse_ino_t node_id) {
   } probe{{.len = sizeof probe, .error = FUSE_NOTIFY_RETRIEVE}, {.nodeid = node_id}};
   // Newer kernels refuse a directory with EINVAL, once they have found it.
   return write(fuse_session_fd(instance->session_), &probe, sizeof probe) > 0 || errno == EINVAL;
+}
+
+bool KernelChannel::store_zero_byte(fuse_ino_t node_id, off_t offset) {
+  char byte = 0;
+  fuse_bufvec data{.count = 1, .buf = {{.size = 1, .mem = &byte}}};
+  const int result =
+      fuse_lowlevel_notify_store(instance->session_, node_id, offset, &data, FUSE_BUF_NO_SPLICE);
+  return result == 0 || result == -ENOENT;
 }
 
 bool KernelChannel::invalidate_range(fuse_ino_t node_id, off_t offset, off_t size) {

@@ -35,8 +35,9 @@ class KernelChannel {
   /// Replies to OPEN, or to CREATE if `entry` is not null. Unless `is_cached`, the file bypasses
   /// the page cache, which locking would neither flush nor invalidate, and writes within its size
   /// do not exclude each other. A cached file can be mapped shared on every kernel and mount.
+  /// Unless `keeps_pages`, the kernel drops the file's cached pages.
   static void reply_open(fuse_req_t request, uint64_t file_handle, const fuse_entry_param* entry,
-                         bool is_cached);
+                         bool is_cached, bool keeps_pages);
   /// Discards the kernel's copy of a file's attributes. Waits for no request.
   static void invalidate_attributes(fuse_ino_t node_id);
   /// For an unanswered LOOKUP of the directory `node_id`: whether a later `invalidate_attributes`
@@ -45,6 +46,8 @@ class KernelChannel {
   [[nodiscard]] static bool can_invalidate_lookup(fuse_ino_t node_id);
   /// See `KernelCache::invalidate_range`.
   static bool invalidate_range(fuse_ino_t node_id, off_t offset, off_t size);
+  /// Into the page cache. The kernel raises its size to include that byte.
+  static bool store_zero_byte(fuse_ino_t node_id, off_t offset);
 
  private:
   ssize_t refuse_request(uint64_t unique_id, int error_number);

@@ -172,6 +172,10 @@ void OpenHandler::finish_open(const Open& open, client::File file, uint64_t open
   if (is_read_write && wal_indexes_.has_locked_database(inode))
     mapping_handler_.activate_wal_index(inode);
   const bool is_cached = inode.wal_index_memory.is_active();
+  // A direct read into a shared mapping can be filling a page.
+  const bool keeps_pages = !is_cached && !inode.read_write_files.is_empty() &&
+                           !inode.read_write_files.has_lost_file() &&
+                           coherence_.are_pages_current(inode);
   if (is_read_write && allows_shared_mappings_ && !is_cached) {
     inode.read_write_files.add_file(handle.file);
   }
@@ -188,7 +192,7 @@ void OpenHandler::finish_open(const Open& open, client::File file, uint64_t open
   if (has_missed_size && !is_create) {
     const auto reply = std::make_shared<CompletionGroup>(
         [=, this, request = open.request, access = handle.access, &inode](int /*error_number*/) {
-          reply_open(request, inode, info, access, is_cached);
+          reply_open(request, inode, info, access, is_cached, keeps_pages);
         });
     return scheduler_.submit_task(
         inode.node_id,
@@ -198,14 +202,15 @@ void OpenHandler::finish_open(const Open& open, client::File file, uint64_t open
         [](bool /*is_refreshed*/) {});
   }
   if (has_missed_size) coherence_.start_refresh(inode);
-  if (is_create) return KernelChannel::reply_open(open.request, info.fh, &entry, is_cached);
-  reply_open(open.request, inode, info, handle.access, is_cached);
+  if (is_create)
+    return KernelChannel::reply_open(open.request, info.fh, &entry, is_cached, keeps_pages);
+  reply_open(open.request, inode, info, handle.access, is_cached, keeps_pages);
 }
 
 void OpenHandler::reply_open(fuse_req_t request, Inode& inode, const fuse_file_info& info,
-                             client::Access access, bool is_cached) {
+                             client::Access access, bool is_cached, bool keeps_pages) {
   if (fence_.may_finish_open(fuse_req_ctx(request)->pid, access)) {
-    return KernelChannel::reply_open(request, info.fh, nullptr, is_cached);
+    return KernelChannel::reply_open(request, info.fh, nullptr, is_cached, keeps_pages);
   }
   client_.call_after({}, [=, this, &inode] {
     fence_.cancel_description(info.fh);

@@ -36,7 +36,7 @@ class OpenHandler {
   /// Replies to the OPEN that has created the description `info`, or closes that and fails with EIO
   /// if the fence refuses the reply. For any thread.
   void reply_open(fuse_req_t request, Inode& inode, const fuse_file_info& info,
-                  client::Access access, bool is_cached);
+                  client::Access access, bool is_cached, bool keeps_pages);
 
   void close_description(Inode& inode, const fuse_file_info* info);
 

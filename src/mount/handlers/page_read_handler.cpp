@@ -221,7 +221,7 @@ void PageReadHandler::reply_pages(fuse_req_t request, const PageRead& read, size
   if (!inode.read_write_files.is_empty() &&
       inode.mapped_file->record_pages(read.offset, read.size, {read.buffer.get(), read_size},
                                       inode.kernel_size.get_unstable_bytes())) {
-    invalidator_.drop_pages(inode, nullptr);
+    invalidator_.drop_oldest_pages(inode, nullptr);
   }
   fuse_reply_buf(request, read.buffer.get(), read_size);
 }

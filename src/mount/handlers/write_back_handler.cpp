@@ -65,13 +65,18 @@ void WriteBackHandler::write_back_pages(const WriteBackCall& call, Inode& inode,
   const auto record_result = [group](bool is_done) { group->record_error(is_done ? 0 : EIO); };
   const auto write_back_file = [=, this](const std::shared_ptr<Inode>& mapped,
                                          const WriteBackCall& user) {
-    const auto task = [=, this] {
-      if (!invalidator_.invalidate_pages(mapped->node_id, *mapped->mapped_file)) return false;
-      resend_own_changes(user, *mapped,
-                         [group](int error_number) { group->record_error(error_number); });
-      return true;
+    // The pages stay cached, because a direct read of another process can be filling one. They are
+    // evicted here too, so that the caller's own next read does not cause that.
+    const auto resend = [=, this](int error_number) {
+      if (error_number != 0) return group->record_error(error_number);
+      resend_own_changes(user, *mapped, [group](int result) { group->record_error(result); });
     };
-    scheduler_.submit_task(mapped->node_id, task, record_result);
+    write_back_batcher_.write_back_file(
+        mapped, /*may_time_out=*/false, [=, this](int error_number) {
+          const auto eviction = std::make_shared<CompletionGroup>(resend);
+          eviction->record_error(error_number);
+          invalidator_.drop_oldest_pages(*mapped, eviction);
+        });
   };
   if (std::erase(inodes, inode.shared_from_this()) > 0)
     write_back_file(inode.shared_from_this(), call);

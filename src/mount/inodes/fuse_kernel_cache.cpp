@@ -175,6 +175,10 @@ bool FuseKernelCache::report_size(const Inode& inode) {
   return is_attached ? is_reported : refresh_through_any_process(inode.inode_number);
 }
 
+bool FuseKernelCache::raise_size(NodeId node_id, uint64_t size) {
+  return KernelChannel::store_zero_byte(node_id, static_cast<off_t>(size - 1));
+}
+
 bool FuseKernelCache::refresh_permissions(Inode& inode) {
   return call_with_path(inode, /*sets_size=*/false, [&](const std::string& path) {
     for (int attempt_count = 0; attempt_count < kMaxAttemptCount; ++attempt_count) {

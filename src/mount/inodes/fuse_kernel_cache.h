@@ -11,7 +11,7 @@
 
 namespace rangefs::mount {
 
-/// The KernelCache of a FUSE mount. Notifications drop pages, but none sets a size:
+/// The KernelCache of a FUSE mount. Notifications drop pages, but none lowers a size:
 /// the kernel takes one only from the reply to its own request. So the mount looks the file up in
 /// itself, under a private directory with a random name. That needs neither a name of the file nor
 /// access to the processes that have it open. Thread-safe.
@@ -40,6 +40,7 @@ class FuseKernelCache final : public KernelCache {
   [[nodiscard]] bool refresh_size(Inode& inode, pid_t opener_id, bool* is_deferred) override;
   [[nodiscard]] std::optional<uint64_t> read_cached_size(const Inode& inode) override;
   bool report_size(const Inode& inode) override;
+  bool raise_size(NodeId node_id, uint64_t size) override;
   /// Causes a REMOVEXATTR request, which the kernel sends under the inode's lock.
   bool wait_for_inode_lock(const Inode& inode, const LockedAction& locked_action) override;
 

@@ -26,6 +26,8 @@ constexpr Duration kMaxMonitorInterval = std::chrono::milliseconds{250};
 constexpr Duration kResizeTimeout = std::chrono::milliseconds{50};
 /// A write-back that delays an update for this long can be waiting for a stopped client.
 constexpr Duration kWriteBackTimeout = std::chrono::seconds{1};
+/// Larger than any file.
+constexpr uint64_t kUnknownSize = uint64_t{1} << 62;
 
 }  // namespace
 
@@ -191,6 +193,13 @@ bool CacheCoherence::has_pending_update() {
   });
 }
 
+bool CacheCoherence::are_pages_current(const Inode& inode) {
+  const std::lock_guard lock(mutex_);
+  const Group& group = groups_[inode.handle.group_index];
+  return slow_updates_.empty() && !group.is_round_running &&
+         get_notice_count(group) == group.notice_count;
+}
+
 std::vector<CacheCoherence::Opener> CacheCoherence::list_read_write_openers(const Inode& inode) {
   const std::lock_guard lock(mutex_);
   const auto& files = groups_[inode.handle.group_index].files;
@@ -307,6 +316,7 @@ void CacheCoherence::revalidate_files(const Grant& grant, StatusCallback callbac
 void CacheCoherence::await_unreachable_group(uint32_t group_index, const Waiter& waiter) {
   const auto await_if_used = [=, this] {
     std::set<ino_t> inode_numbers;
+    std::vector<std::shared_ptr<Inode>> inodes;
     std::unique_lock lock(mutex_);
     Group& group = groups_[group_index];
     for (const auto& [filehandle, file] : group.files) {
@@ -314,12 +324,14 @@ void CacheCoherence::await_unreachable_group(uint32_t group_index, const Waiter&
             return is_shared(*handle) && handle->access != client::Access::kWrite;
           })) {
         inode_numbers.insert(file.inode->inode_number);
+        inodes.push_back(file.inode);
       }
     }
     lock.unlock();
     if (inode_numbers.empty() ||
         processes_.find_used_files(waiter.locker_id, inode_numbers).empty())
-      return true;
+      return std::ranges::all_of(inodes,
+                                 [this](const auto& inode) { return invalidate_size(*inode); });
     lock.lock();
     await_round(group, /*needs_list=*/true, [&] { return waiter; });
     lock.unlock();
@@ -330,6 +342,23 @@ void CacheCoherence::await_unreachable_group(uint32_t group_index, const Waiter&
   scheduler_.submit_task(
       get_process_queue_id(waiter.locker_id), await_if_used,
       [waiter](bool is_done) { waiter.completion->record_error(is_done ? 0 : EIO); });
+}
+
+bool CacheCoherence::invalidate_size(Inode& inode) {
+  if (!inode.writable_files.is_empty() || inode.kernel_size.get_latest() == kUnknownSize)
+    return true;
+  std::unique_lock lock(mutex_);
+  Group& group = groups_[inode.handle.group_index];
+  if (!group.is_unreachable) return true;
+  lock.unlock();
+  if (!kernel_cache_.raise_size(inode.node_id, kUnknownSize)) return false;
+  inode.kernel_size.record_report(kUnknownSize);
+  lock.lock();
+  group.unknown_size_filehandles.insert(inode.handle.bytes);
+  if (group.is_unreachable) return true;
+  lock.unlock();
+  start_refresh(inode);
+  return true;
 }
 
 void CacheCoherence::drop_group_pages(uint32_t group_index, const Completion& completion) {
@@ -467,6 +496,10 @@ void CacheCoherence::apply_list(uint32_t group_index,
     return completion->record_error(is_timed_out ? 0 : client::get_errno(changed.error()));
   }
   group.is_unreachable = false;
+  for (const std::string& filehandle : std::exchange(group.unknown_size_filehandles, {})) {
+    if (const auto file = group.files.find(filehandle); file != group.files.end())
+      group.stale_filehandles[filehandle] = file->second.inode->kernel_size.get_refresh_count();
+  }
   group.is_applying_stale_sizes = !group.stale_filehandles.empty();
   for (const auto& [handle, size] : changed->files) {
     const auto file = group.files.find(handle.bytes);
@@ -932,6 +965,10 @@ void CacheCoherence::await_used_files(pid_t locker_id, std::vector<UpdatePointer
     for (const UpdatePointer& running : updates)
       inode_numbers.insert(running->update.file.inode->inode_number);
     const std::set<ino_t> used_numbers = processes_.find_used_files(locker_id, inode_numbers);
+    for (const UpdatePointer& running : updates) {
+      if (running->update.has_stale_size && !invalidate_size(*running->update.file.inode))
+        return false;
+    }
     const std::lock_guard lock(mutex_);
     for (const UpdatePointer& running : updates) {
       if (!running->is_finished && used_numbers.contains(running->update.file.inode->inode_number))

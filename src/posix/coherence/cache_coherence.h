@@ -60,6 +60,9 @@ class CacheCoherence {
                     const std::shared_ptr<CompletionGroup>& size_waiter = nullptr);
   /// Whether a grant must wait even though no other client can have held its lock.
   [[nodiscard]] bool has_pending_update();
+  /// Whether all changes that the open file's server has reported are applied. False if it reports
+  /// none.
+  [[nodiscard]] bool are_pages_current(const Inode& inode);
 
   struct Opener {
     pid_t process_id = 0;
@@ -143,6 +146,8 @@ class CacheCoherence {
     absl::flat_hash_map<std::string, OpenFile> files;  ///< By filehandle.
     /// From `mark_size_stale`, each with its file's refresh count at that time.
     absl::flat_hash_map<std::string, uint64_t> stale_filehandles;
+    /// From `invalidate_size`. The next round that gets an answer makes them stale.
+    absl::flat_hash_set<std::string> unknown_size_filehandles;
     uint64_t notice_count = 0;  ///< The library's, at the start of the latest round.
     /// The library's lease serial at the start of the latest list that was applied, and of the
     /// running one. A first client ID has the lease without a list.
@@ -184,6 +189,10 @@ class CacheCoherence {
   void await_round(Group& group, bool needs_list, const auto& make_waiter);
   /// Keeps the waiter's grant until the group answers, if the locker can read one of its files.
   void await_unreachable_group(uint32_t group_index, const Waiter& waiter);
+  /// If the file's group is unreachable and the file is not open for writing, gives the kernel a
+  /// size past every offset, so that `sendfile` and mappings request their pages and wait for that
+  /// group. An append would take that size as its file position.
+  bool invalidate_size(Inode& inode);
   /// The change lease ends too. No lock then waits for a timeout to find the group unreachable.
   void handle_lease_expiry(uint32_t group_index);
   void start_round(uint32_t group_index);

@@ -17,6 +17,8 @@ class PageInvalidator {
 
   /// `inode` has been mapped. Keeps `completion`, which may be null, until the pages are gone.
   void drop_pages(Inode& inode, const std::shared_ptr<CompletionGroup>& completion);
+  /// The same for the pages of `MappedFile::plan_eviction`.
+  void drop_oldest_pages(Inode& inode, const std::shared_ptr<CompletionGroup>& completion);
 
   /// For a task in the file's queue. Returns true when the pages are gone.
   bool invalidate_pages(NodeId node_id, MappedFile& file);

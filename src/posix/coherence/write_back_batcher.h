@@ -6,8 +6,8 @@
 
 namespace rangefs::posix {
 
-/// Writes back the mappings of other processes for the end of an exclusive lock, which can guard
-/// any of them. Concurrent unlocks share each write-back, and the pages stay cached. Thread-safe.
+/// Writes back mappings for the end of a lock. Concurrent unlocks share each write-back, and the
+/// pages stay cached. Thread-safe.
 class WriteBackBatcher {
  public:
   WriteBackBatcher(Scheduler& scheduler, PageInvalidator& invalidator, KernelCache& kernel_cache)

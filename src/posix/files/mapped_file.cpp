@@ -36,7 +36,7 @@ bool MappedFile::record_pages(uint64_t offset, size_t page_bytes, std::span<char
         if (failed->second[index]) part[index] = page.bytes[index];
       }
     }
-    page = {{part.begin(), part.end()}, generation_};
+    page = {{part.begin(), part.end()}, next_serial_++};
     page.bytes.resize(kPageSize);  // The kernel fills the rest of a short read with zeros.
     for (size_t index = 0; index < part.size(); ++index) {
       if (!unstable_bytes.contains(offset + position + index)) continue;
@@ -157,16 +157,34 @@ void MappedFile::clear_failures(uint64_t offset, uint64_t end_offset) {
 
 uint64_t MappedFile::begin_invalidation() {
   const std::lock_guard lock(mutex_);
-  return ++generation_;
+  return next_serial_;
 }
 
-void MappedFile::finish_invalidation(uint64_t generation) {
+void MappedFile::finish_invalidation(uint64_t end_serial) {
   const std::lock_guard lock(mutex_);
   // A page that was read during the invalidation may still be cached.
   absl::erase_if(pages_, [&](const auto& entry) {
-    return entry.second.generation < generation && !failed_bytes_.contains(entry.first);
+    return entry.second.serial < end_serial && !failed_bytes_.contains(entry.first);
   });
   has_reported_overflow_ = false;
+}
+
+std::optional<MappedFile::Eviction> MappedFile::plan_eviction() {
+  const std::lock_guard lock(mutex_);
+  if (pages_.size() * kPageSize <= kMaxCopiedBytes / 2) return std::nullopt;
+  Eviction eviction{.end_serial = next_serial_ - kMaxCopiedBytes / 4 / kPageSize};
+  std::vector<uint64_t> offsets;
+  for (const auto& [offset, page] : pages_) {
+    if (page.serial < eviction.end_serial) offsets.push_back(offset);
+  }
+  std::ranges::sort(offsets);
+  std::vector<client::Range>& ranges = eviction.ranges;
+  for (const uint64_t offset : offsets) {
+    if (ranges.empty() || ranges.back().offset + ranges.back().length != offset)
+      ranges.push_back({offset, 0});
+    ranges.back().length += kPageSize;
+  }
+  return eviction;
 }
 
 }  // namespace rangefs::posix

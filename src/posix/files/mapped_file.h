@@ -24,7 +24,7 @@ namespace rangefs::posix {
 /// can belong to another client's record. See journal/design/mount/mount-mmap.md. Thread-safe.
 class MappedFile {
  public:
-  /// Past this, the caller should drop the file's pages from the kernel's cache.
+  /// Past this, the caller should drop the file's oldest pages from the kernel's cache.
   static constexpr size_t kMaxCopiedBytes = size_t{64} << 20;
 
   struct Change {
@@ -68,7 +68,15 @@ class MappedFile {
 
   /// Call before the kernel drops the file's pages, and pass the result to `finish_invalidation`.
   [[nodiscard]] uint64_t begin_invalidation();
-  void finish_invalidation(uint64_t generation);
+  void finish_invalidation(uint64_t end_serial);
+
+  struct Eviction {
+    std::vector<client::Range> ranges;
+    uint64_t end_serial = 0;  ///< For `finish_invalidation`.
+  };
+  /// The pages to drop if the copies exceed half of kMaxCopiedBytes: all but the latest quarter. A
+  /// direct read into a mapping can still be filling those.
+  [[nodiscard]] std::optional<Eviction> plan_eviction();
 
   /// The opener of the latest read-only description that has read a page, and the open that serves
   /// such descriptions after a revocation. Both end at the last close. Request loop only.
@@ -81,7 +89,7 @@ class MappedFile {
  private:
   struct Page {
     std::string bytes;
-    uint64_t generation = 0;
+    uint64_t serial = 0;  ///< Increases with each page that is read.
     /// Empty, or for each byte whether a change to zero would be the kernel's, and not a store.
     std::vector<bool> is_unstable;
   };
@@ -95,7 +103,7 @@ class MappedFile {
   absl::flat_hash_map<uint64_t, Page> pages_;  ///< By offset.
   /// By page offset, which bytes belong to failed changes. Each of these pages has a copy.
   absl::btree_map<uint64_t, std::vector<bool>> failed_bytes_;
-  uint64_t generation_ = 0;
+  uint64_t next_serial_ = 0;
   uint64_t discard_count_ = 0;
   TimePoint loss_time_ = TimePoint::min();
   absl::flat_hash_set<LossRecipient> loss_recipients_;

@@ -4,7 +4,10 @@
 A lock on /east/index guards /west/data. The mount cannot reach group west while a library program
 appends under the lock. A coordinator on the mount, which does not have /west/data open, then takes
 the lock, and its worker copies the record. With --control the coordinator has that file open too.
+With --writable the worker has it open for writing too.
 """
+
+import sys
 
 from cluster_harness import IS_CONTROL, drop_packets, restore_packets, run_scenario
 
@@ -23,8 +26,9 @@ def check_size(cluster):
     mount_point, _ = cluster.start_mount("mount", gid=mount_gid)
     coordinator, worker = cluster.start_agent("coordinator"), cluster.start_agent("worker")
     coordinator.run_source(f"index = os.open('{mount_point}/east/index', os.O_RDWR)")
+    flags = "os.O_RDWR" if "--writable" in sys.argv else "os.O_RDONLY"
     for agent in (worker, coordinator) if IS_CONTROL else (worker,):
-        agent.run_source(f"data = os.open('{mount_point}/west/data', os.O_RDONLY)")
+        agent.run_source(f"data = os.open('{mount_point}/west/data', {flags})")
     coordinator.run_source(LOCK_SOURCE)
     worker.run_source(COPY_SOURCE.format(offset=0))
     coordinator.run_source("fcntl.lockf(index, fcntl.LOCK_UN)")

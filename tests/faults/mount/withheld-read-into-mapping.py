@@ -5,8 +5,10 @@ A proxy withholds the read's reply while a second process locks, writes and unlo
 on the same mount or, with --other-mount, on another. That drops the page that the read has pinned.
 With --other-source the read is through another mount than the mapping's. With --control it is into
 private memory. One thread reads several records, because the mount treats its first read specially.
+During each read, another process also opens the ledger with --open, and maps it with --mmap.
 """
 
+import mmap
 import os
 import sys
 
@@ -27,7 +29,6 @@ def load_record():
         last_offset = len(RECORDS) * RECORD_SIZE
         write_file(first / "ledger", bytes(last_offset + RECORD_SIZE))
         writer = os.open((second if "--other-mount" in sys.argv else first) / "ledger", os.O_RDWR)
-        # An open during a read would drop the page too.
         locker = os.open(first / "ledger", os.O_RDWR)
         reader = Worker(deployment)
         reader.check_code(
@@ -48,6 +49,10 @@ def load_record():
                 else f"assert os.preadv(source, [record], {offset}) == {RECORD_SIZE}"
             )
             proxy.withhold_reply(record, lambda: reader.send_code(code))
+            if "--open" in sys.argv:
+                os.close(os.open(first / "ledger", os.O_RDWR))
+            if "--mmap" in sys.argv:
+                mmap.mmap(locker, last_offset).close()
             with hold_lock(writer, last_offset, RECORD_SIZE):
                 os.pwrite(writer, b"x" * RECORD_SIZE, last_offset)
             # A grant waits for the drop that another mount's write has begun.
