@@ -88,6 +88,10 @@ class FakeFileServer final : public FileServer {
   void watch_data(const client::File& /*file*/, client::Callback<void> callback) override {
     if (is_reachable) scheduler_.call_after(kRoundTripTime, [=] { callback({}); });
   }
+  void read_data(const client::File& /*file*/, uint64_t /*offset*/, std::span<std::byte> /*buffer*/,
+                 client::Callback<size_t> callback) override {
+    callback(0);
+  }
   void unlock_all(const client::File& /*file*/, client::LockOwner owner) override {
     unlocked_owner_ids.push_back(owner.id);
   }

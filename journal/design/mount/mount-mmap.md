@@ -29,7 +29,7 @@ None of these was built.
   a grant it drops them. `close` writes back by itself, before FLUSH.
 - The mount keeps a copy of each page that it gave to the cache while the file was open read-write, and
   sends only the bytes that differ. A gap of unchanged bytes is never bridged, since it can be another
-  client's. Past 64 MiB of copies for a file, its pages are dropped.
+  client's. Past 64 MiB of copies for a file, its oldest pages are dropped.
 - The kernel writes a page back through the newest mapping's descriptor, whoever stored into it. A revoked
   holder's store therefore reached the server through a later open. Write-back is now refused while a revoked
   read-write descriptor of the file is open.

@@ -24,6 +24,10 @@ class LibraryFileServer final : public FileServer {
   void watch_data(const client::File& file, client::Callback<void> callback) override {
     file.watch_data_async(std::move(callback));
   }
+  void read_data(const client::File& file, uint64_t offset, std::span<std::byte> buffer,
+                 client::Callback<size_t> callback) override {
+    file.read_async(offset, buffer, std::move(callback));
+  }
   void unlock_all(const client::File& file, client::LockOwner owner) override {
     file.unlock_all_async(owner, [](const client::Result<void>& /*result*/) {});
   }

@@ -30,6 +30,7 @@ struct PageReadHandler::PageRead {
   InterruptMonitor::Ticket ticket;
   uint64_t pending_id = 0;  ///< In the file's PendingPageReads.
   std::stop_token stop_token;
+  std::shared_ptr<void> repetition;
   int retry_count = 0;
   /// Reports of the size that returned while a truncation, fallocate or copy may have been running.
   int ignored_report_count = 0;
@@ -139,6 +140,7 @@ void PageReadHandler::reply_read(const std::shared_ptr<PageRead>& read,
       if (const auto slow_read = weak_read.lock()) add_pending_read(*slow_read);
     });
     read->exclusion_delay *= 2;
+    read->repetition = read->inode->mapped_file->pending_reads.begin_repetition();
     return start_read(read);
   }
   if (!interrupts_.finish_request(read->ticket)) return;

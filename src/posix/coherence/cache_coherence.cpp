@@ -1,5 +1,7 @@
 #include "posix/coherence/cache_coherence.h"
 
+#include "posix/coherence/locked_page_check.h"
+
 namespace rangefs::posix {
 namespace {
 
@@ -189,7 +191,8 @@ bool CacheCoherence::has_pending_update() {
   if (store_fence_.is_active()) return true;
   const std::lock_guard lock(mutex_);
   return !slow_updates_.empty() || std::ranges::any_of(groups_, [](const auto& entry) {
-    return !entry.second.stale_filehandles.empty() || entry.second.is_applying_stale_sizes;
+    return !entry.second.stale_filehandles.empty() || entry.second.is_applying_stale_sizes ||
+           entry.second.is_keeping_locked_pages;
   });
 }
 
@@ -514,6 +517,10 @@ void CacheCoherence::apply_list(uint32_t group_index,
                        was_stale || !inode.kernel_size.is_exactly(size) ||
                            inode.kernel_size.may_have_undone_refresh(),
                        inode.is_mapped});
+    Update& update = updates.back();
+    update.keeps_locked_pages =
+        !update.has_stale_size && update.has_stale_pages && !inode.read_write_files.is_empty();
+    group.is_keeping_locked_pages |= update.keeps_locked_pages;
   }
   for (const auto& [filehandle, refresh_count] : std::exchange(group.stale_filehandles, {})) {
     updates.push_back({.file = group.files.at(filehandle), .has_stale_size = true});
@@ -540,7 +547,7 @@ void CacheCoherence::finish_round(uint32_t group_index, int error_number, bool i
   {
     const std::lock_guard lock(mutex_);
     Group& group = groups_[group_index];
-    group.is_round_running = group.is_applying_stale_sizes = false;
+    group.is_round_running = group.is_applying_stale_sizes = group.is_keeping_locked_pages = false;
     group.is_unreachable = is_timed_out;
     has_waiting_writer = std::exchange(group.has_waiting_writer, false);
     serial = group.listed_serial;
@@ -615,8 +622,10 @@ bool CacheCoherence::apply_update(const UpdatePointer& running, bool* is_deferre
   // An invalidation serves all earlier updates, which can arrive faster than it runs.
   if (inode.is_mapped &&
       (update.has_stale_size || inode.mapped_file->last_update_time <= update.creation_time)) {
-    const TimePoint start_time = scheduler_.get_time();
-    if (!invalidator_.invalidate_pages(inode.node_id, *inode.mapped_file)) return false;
+    const TimePoint start_time =
+        running->kept_ranges.empty() ? scheduler_.get_time() : update.creation_time;
+    if (!invalidator_.invalidate_pages(inode.node_id, *inode.mapped_file, running->kept_ranges))
+      return false;
     inode.mapped_file->last_update_time = start_time;
   }
   record_progress(running, [&] { running->are_pages_stale = false; });
@@ -692,6 +701,14 @@ CacheCoherence::UpdatePointer CacheCoherence::update_kernel(Update update,
                         [=, this] { mark_update_slow(running); });
   if (inode.is_mapped)
     scheduler_.call_after(kMinMonitorInterval, [=, this] { start_monitoring(running); });
+  if (update.keeps_locked_pages) {
+    find_current_locked_ranges(scheduler_, server_, update.file.inode,
+                               [=, this](std::vector<client::Range> ranges) {
+                                 running->kept_ranges = std::move(ranges);
+                                 start_attempt(running, /*deferral_count=*/0, /*is_applied=*/false);
+                               });
+    return running;
+  }
   if (inode.is_mapped || !completion) {
     start_attempt(running, /*deferral_count=*/0, /*is_applied=*/false);
     return running;

@@ -116,7 +116,8 @@ class CacheCoherence {
     bool has_stale_pages = false;
     Duration timeout = std::chrono::milliseconds{10};
     bool has_waiting_writer = false;
-    TimePoint creation_time{};  ///< Set when it starts to run.
+    bool keeps_locked_pages = false;  ///< See `find_current_locked_ranges`.
+    TimePoint creation_time{};        ///< Set when it starts to run.
   };
   /// Of a local truncation that began after an update.
   enum class TruncationState : uint8_t { kNone, kSent, kAnswered };
@@ -138,6 +139,7 @@ class CacheCoherence {
     bool has_extra_refresh = false;              ///< One from `monitor_update` is pending.
     std::optional<uint64_t> bypassed_read_id{};  ///< Of the last drop from `monitor_update`.
     TruncationState truncation_state = TruncationState::kNone;
+    std::vector<client::Range> kept_ranges{};  ///< Set before the first attempt.
   };
   using UpdatePointer = std::shared_ptr<RunningUpdate>;
   /// The open files of one replica group, and its rounds, of which one runs at a time.
@@ -155,8 +157,10 @@ class CacheCoherence {
     std::optional<uint64_t> listed_lease_serial;
     bool is_round_running = false;
     bool is_applying_stale_sizes = false;  ///< The running round has taken `stale_filehandles`.
-    bool needs_round = false;              ///< Another one, after the running round.
-    bool needs_list = false;               ///< The next round must ask the server.
+    /// The running round spares only the locks from before it, so later grants wait for it.
+    bool is_keeping_locked_pages = false;
+    bool needs_round = false;  ///< Another one, after the running round.
+    bool needs_list = false;   ///< The next round must ask the server.
     bool is_unreachable = false;
     bool has_heartbeats = false;
     bool has_waiting_writer = false;  ///< For the acknowledgement of the running round.

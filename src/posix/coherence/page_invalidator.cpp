@@ -32,16 +32,22 @@ void PageInvalidator::drop_oldest_pages(Inode& inode,
   });
 }
 
-bool PageInvalidator::invalidate_pages(NodeId node_id, MappedFile& file) {
+bool PageInvalidator::invalidate_pages(NodeId node_id, MappedFile& file,
+                                       std::span<const client::Range> kept_ranges) {
   const uint64_t end_serial = file.begin_invalidation();
-  if (!kernel_cache_.invalidate_range(node_id, 0, /*size=*/0)) return false;
-  file.finish_invalidation(end_serial);
+  if (!invalidate_other_ranges(node_id, kept_ranges)) return false;
+  file.finish_invalidation(end_serial, kept_ranges);
   return true;
 }
 
 bool PageInvalidator::invalidate_unlocked_pages(NodeId node_id, MappedFile& file) {
+  return invalidate_other_ranges(node_id, file.pending_reads.exclude_reads());
+}
+
+bool PageInvalidator::invalidate_other_ranges(NodeId node_id,
+                                              std::span<const client::Range> sorted_ranges) {
   uint64_t offset = 0;
-  for (const client::Range range : file.pending_reads.exclude_reads()) {
+  for (const client::Range range : sorted_ranges) {
     if (range.offset > offset &&
         !kernel_cache_.invalidate_range(node_id, static_cast<off_t>(offset),
                                         static_cast<off_t>(range.offset - offset))) {

@@ -20,13 +20,17 @@ class PageInvalidator {
   /// The same for the pages of `MappedFile::plan_eviction`.
   void drop_oldest_pages(Inode& inode, const std::shared_ptr<CompletionGroup>& completion);
 
-  /// For a task in the file's queue. Returns true when the pages are gone.
-  bool invalidate_pages(NodeId node_id, MappedFile& file);
+  /// For a task in the file's queue. Returns true when the pages are gone, except those of
+  /// `kept_ranges`, which are sorted and disjoint.
+  bool invalidate_pages(NodeId node_id, MappedFile& file,
+                        std::span<const client::Range> kept_ranges = {});
   /// Drops the pages that no read has locked, and has those reads repeated. Must be a task in a
   /// queue from `get_bypass_queue_id`, with the ID of the last read: a later one can block it.
   bool invalidate_unlocked_pages(NodeId node_id, MappedFile& file);
 
  private:
+  bool invalidate_other_ranges(NodeId node_id, std::span<const client::Range> sorted_ranges);
+
   Scheduler& scheduler_;
   KernelCache& kernel_cache_;
 };

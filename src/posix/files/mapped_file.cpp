@@ -10,6 +10,12 @@ namespace {
 
 const size_t kPageSize = getpagesize();
 
+bool contains_offset(std::span<const client::Range> sorted_ranges, uint64_t offset) {
+  const auto next = std::ranges::upper_bound(sorted_ranges, offset, {}, &client::Range::offset);
+  return next != sorted_ranges.begin() &&
+         offset - std::prev(next)->offset < std::prev(next)->length;
+}
+
 }  // namespace
 
 void MappedFile::add_byte(std::vector<Change>& changes, uint64_t offset, char byte) const {
@@ -79,6 +85,21 @@ std::optional<std::vector<MappedFile::Change>> MappedFile::take_changes(uint64_t
     data.remove_prefix(size);
   }
   return changes;
+}
+
+std::vector<uint64_t> MappedFile::list_copied_pages(std::span<const client::Range> ranges) {
+  const std::lock_guard lock(mutex_);
+  std::vector<uint64_t> offsets;
+  for (const auto& [offset, page] : pages_) {
+    if (contains_offset(ranges, offset)) offsets.push_back(offset);
+  }
+  return offsets;
+}
+
+bool MappedFile::has_equal_copy(uint64_t offset, std::string_view page) {
+  const std::lock_guard lock(mutex_);
+  const auto copy = pages_.find(offset);
+  return copy != pages_.end() && copy->second.bytes == page;
 }
 
 void MappedFile::record_failure(const Change& change) {
@@ -160,11 +181,13 @@ uint64_t MappedFile::begin_invalidation() {
   return next_serial_;
 }
 
-void MappedFile::finish_invalidation(uint64_t end_serial) {
+void MappedFile::finish_invalidation(uint64_t end_serial,
+                                     std::span<const client::Range> kept_ranges) {
   const std::lock_guard lock(mutex_);
   // A page that was read during the invalidation may still be cached.
   absl::erase_if(pages_, [&](const auto& entry) {
-    return entry.second.serial < end_serial && !failed_bytes_.contains(entry.first);
+    return entry.second.serial < end_serial && !failed_bytes_.contains(entry.first) &&
+           !contains_offset(kept_ranges, entry.first);
   });
   has_reported_overflow_ = false;
 }

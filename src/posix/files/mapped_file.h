@@ -48,6 +48,10 @@ class MappedFile {
                                                                 std::string_view data,
                                                                 bool includes_failures);
 
+  /// The offsets of the pages in `ranges`, which are sorted and disjoint, that have a copy.
+  [[nodiscard]] std::vector<uint64_t> list_copied_pages(std::span<const client::Range> ranges);
+  [[nodiscard]] bool has_equal_copy(uint64_t offset, std::string_view page);
+
   /// The kernel never repeats a write-back, so the copies keep a change that the server refused.
   /// Past kMaxCopiedBytes of such pages it is dropped instead, which is a loss.
   void record_failure(const Change& change);
@@ -68,7 +72,8 @@ class MappedFile {
 
   /// Call before the kernel drops the file's pages, and pass the result to `finish_invalidation`.
   [[nodiscard]] uint64_t begin_invalidation();
-  void finish_invalidation(uint64_t end_serial);
+  /// `kept_ranges`, which are sorted and disjoint, were not dropped.
+  void finish_invalidation(uint64_t end_serial, std::span<const client::Range> kept_ranges = {});
 
   struct Eviction {
     std::vector<client::Range> ranges;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <memory>
 #include <mutex>
 #include <stop_token>
 #include <vector>
@@ -26,6 +27,11 @@ class PendingPageReads {
   /// Returns the ranges that a drop need not include, sorted by offset.
   [[nodiscard]] std::vector<client::Range> exclude_reads();
 
+  /// Keep the result from the first repetition of a read to its end. Meanwhile it is not always
+  /// listed, so `exclude_reads` can miss it.
+  [[nodiscard]] std::shared_ptr<void> begin_repetition() const { return repetition_token_; }
+  [[nodiscard]] bool has_repetition() const { return repetition_token_.use_count() > 1; }
+
  private:
   struct Read {
     uint64_t id = 0;
@@ -37,6 +43,7 @@ class PendingPageReads {
   std::mutex mutex_;
   std::list<Read> reads_;
   uint64_t last_id_ = 0;
+  const std::shared_ptr<void> repetition_token_ = std::make_shared<char>();
 };
 
 }  // namespace rangefs::posix

@@ -28,6 +28,15 @@ bool ExclusiveLockTable::has_lock(uint64_t owner_id) const {
   return ranges_by_owner_.contains(owner_id);
 }
 
+std::vector<client::Range> ExclusiveLockTable::list_ranges() const {
+  std::vector<client::Range> all_ranges;
+  for (const auto& [owner_id, ranges] : ranges_by_owner_) {
+    for (const auto& [offset, end_offset] : ranges)
+      all_ranges.push_back({offset, end_offset - offset});
+  }
+  return all_ranges;
+}
+
 std::vector<client::Range> ExclusiveLockTable::list_other_ranges(uint64_t owner_id,
                                                                  client::Range range) const {
   const uint64_t end_offset = get_end_offset(range);

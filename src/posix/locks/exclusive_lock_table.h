@@ -14,6 +14,8 @@ class ExclusiveLockTable {
   /// Call after a grant or an unlock.
   void record_change(uint64_t owner_id, client::Range range, bool is_exclusive);
   [[nodiscard]] bool has_lock(uint64_t owner_id) const;
+  /// Of all owners.
+  [[nodiscard]] std::vector<client::Range> list_ranges() const;
   /// The parts of `range` on which the owner has no exclusive lock.
   [[nodiscard]] std::vector<client::Range> list_other_ranges(uint64_t owner_id,
                                                              client::Range range) const;

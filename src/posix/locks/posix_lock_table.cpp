@@ -142,6 +142,11 @@ void PosixLockTable::record_lock_type(uint64_t owner_id, client::Range range, bo
   exclusive_locks_.record_change(owner_id, range, is_exclusive);
 }
 
+std::vector<client::Range> PosixLockTable::list_exclusive_ranges() const {
+  const std::lock_guard guard(mutex_);
+  return exclusive_locks_.list_ranges();
+}
+
 bool PosixLockTable::has_exclusive_lock(uint64_t owner_id) const {
   const std::lock_guard guard(mutex_);
   return exclusive_locks_.has_lock(owner_id);

@@ -82,6 +82,7 @@ class PosixLockTable {
   [[nodiscard]] bool has_exclusive_lock(uint64_t owner_id) const;
   /// Whether an owner that has locked through `handle` has one.
   [[nodiscard]] bool has_exclusive_lock(const OpenHandle& handle) const;
+  [[nodiscard]] std::vector<client::Range> list_exclusive_ranges() const;
   /// The parts of `range` on which the owner has no exclusive lock.
   [[nodiscard]] std::vector<client::Range> list_nonexclusive_ranges(uint64_t owner_id,
                                                                     client::Range range) const;

@@ -22,6 +22,8 @@ class FileServer {
       const client::File& file) = 0;
 
   virtual void watch_data(const client::File& file, client::Callback<void> callback) = 0;
+  virtual void read_data(const client::File& file, uint64_t offset, std::span<std::byte> buffer,
+                         client::Callback<size_t> callback) = 0;
   /// A failure means that the locks are gone anyway.
   virtual void unlock_all(const client::File& file, client::LockOwner owner) = 0;
   virtual void get_attributes(const client::Handle& file,
