@@ -172,10 +172,10 @@ void OpenHandler::finish_open(const Open& open, client::File file, uint64_t open
   if (is_read_write && wal_indexes_.has_locked_database(inode))
     mapping_handler_.activate_wal_index(inode);
   const bool is_cached = inode.wal_index_memory.is_active();
-  // A direct read into a shared mapping can be filling a page.
-  const bool keeps_pages = !is_cached && !inode.read_write_files.is_empty() &&
-                           !inode.read_write_files.has_lost_file() &&
-                           coherence_.are_pages_current(inode);
+  // A direct read into a shared mapping can be filling a locked page.
+  const bool keeps_pages =
+      !is_cached && !inode.read_write_files.is_empty() && !inode.read_write_files.has_lost_file() &&
+      !inode.locks.list_exclusive_ranges().empty() && coherence_.are_pages_current(inode);
   if (is_read_write && allows_shared_mappings_ && !is_cached) {
     inode.read_write_files.add_file(handle.file);
   }
