@@ -162,7 +162,7 @@ class FakeKernelCache final : public KernelCache {
     sizes[inode.node_id] = server_.sizes[inode.node_id];
     return true;
   }
-  bool raise_size(NodeId node_id, uint64_t size) override {
+  bool raise_size(NodeId node_id, uint64_t size, std::byte /*last_byte*/) override {
     sizes[node_id] = std::max(sizes[node_id], size);
     return true;
   }

@@ -123,8 +123,7 @@ bool KernelChannel::can_invalidate_lookup(fuse_ino_t node_id) {
   return write(fuse_session_fd(instance->session_), &probe, sizeof probe) > 0 || errno == EINVAL;
 }
 
-bool KernelChannel::store_zero_byte(fuse_ino_t node_id, off_t offset) {
-  char byte = 0;
+bool KernelChannel::store_byte(fuse_ino_t node_id, off_t offset, std::byte byte) {
   fuse_bufvec data{.count = 1, .buf = {{.size = 1, .mem = &byte}}};
   const int result =
       fuse_lowlevel_notify_store(instance->session_, node_id, offset, &data, FUSE_BUF_NO_SPLICE);

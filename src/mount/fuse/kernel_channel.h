@@ -47,7 +47,7 @@ class KernelChannel {
   /// See `KernelCache::invalidate_range`.
   static bool invalidate_range(fuse_ino_t node_id, off_t offset, off_t size);
   /// Into the page cache. The kernel raises its size to include that byte.
-  static bool store_zero_byte(fuse_ino_t node_id, off_t offset);
+  static bool store_byte(fuse_ino_t node_id, off_t offset, std::byte byte);
 
  private:
   ssize_t refuse_request(uint64_t unique_id, int error_number);

@@ -43,8 +43,10 @@ bool may_be_rollback(fuse_req_t request, const Inode& inode,
          !is_truncating(fuse_req_ctx(request)->pid);
 }
 
-void record_truncation(CacheCoherence& coherence, Inode& inode, uint64_t size) {
-  inode.kernel_size.record_truncation(size);
+/// `later_size` is from after the truncation to `size`.
+void record_truncation(CacheCoherence& coherence, Inode& inode, uint64_t size,
+                       std::optional<uint64_t> later_size) {
+  inode.kernel_size.record_truncation(later_size.value_or(size));
   coherence.record_truncation(inode);
   inode.wal_index_memory.truncate_bytes(size);
   if (inode.is_mapped) inode.mapped_file->clear_failures(size);
@@ -308,13 +310,24 @@ void AttributeHandler::set_attributes(fuse_req_t request, fuse_ino_t node_id, st
   inode.resize_start_time = BootClock::now();
   inode.kernel_size.set_resizing(changes.size.has_value());
   coherence_.begin_attribute_change(inode, changes.size.has_value());
-  const auto callback = [=, this, &inode](client::Result<client::Attributes> result) {
+  inode.has_raised_size = false;
+  const auto reply = [=, this, &inode](client::Result<client::Attributes> result,
+                                       std::optional<uint64_t> later_size) {
     inode.kernel_size.set_resizing(false);
     const auto attributes = substitute_if_removed(inode, std::move(result), changes);
     if (inode.directory_id) directory_cache_.record_change(inode);
     if (!attributes) return reply_error(request, attributes.error());
-    if (changes.size) record_truncation(coherence_, inode, *changes.size);
+    if (changes.size) record_truncation(coherence_, inode, *changes.size, later_size);
     reply_changed_attributes(request, inode, *attributes);
+  };
+  const auto callback = [=, this, &inode](const client::Result<client::Attributes>& result) {
+    if (!result || !changes.size || !inode.has_raised_size) return reply(result, std::nullopt);
+    // The kernel takes this reply's size, which must not hide an append that has returned.
+    inode.resize_start_time = BootClock::now();
+    client_.get_attributes_async(
+        inode.handle, {}, [=](const client::Result<client::Attributes>& current) {
+          current ? reply(current, current->size) : reply(result, std::nullopt);
+        });
   };
   // ftruncate. The server itself updates the times and clears the set-ID bits.
   const std::optional<client::File> file =

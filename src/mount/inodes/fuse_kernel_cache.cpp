@@ -175,8 +175,8 @@ bool FuseKernelCache::report_size(const Inode& inode) {
   return is_attached ? is_reported : refresh_through_any_process(inode.inode_number);
 }
 
-bool FuseKernelCache::raise_size(NodeId node_id, uint64_t size) {
-  return KernelChannel::store_zero_byte(node_id, static_cast<off_t>(size - 1));
+bool FuseKernelCache::raise_size(NodeId node_id, uint64_t size, std::byte last_byte) {
+  return KernelChannel::store_byte(node_id, static_cast<off_t>(size - 1), last_byte);
 }
 
 bool FuseKernelCache::refresh_permissions(Inode& inode) {

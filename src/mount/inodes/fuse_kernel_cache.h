@@ -40,7 +40,7 @@ class FuseKernelCache final : public KernelCache {
   [[nodiscard]] bool refresh_size(Inode& inode, pid_t opener_id, bool* is_deferred) override;
   [[nodiscard]] std::optional<uint64_t> read_cached_size(const Inode& inode) override;
   bool report_size(const Inode& inode) override;
-  bool raise_size(NodeId node_id, uint64_t size) override;
+  bool raise_size(NodeId node_id, uint64_t size, std::byte last_byte) override;
   /// Causes a REMOVEXATTR request, which the kernel sends under the inode's lock.
   bool wait_for_inode_lock(const Inode& inode, const LockedAction& locked_action) override;
 

@@ -354,7 +354,7 @@ bool CacheCoherence::invalidate_size(Inode& inode) {
   Group& group = groups_[inode.handle.group_index];
   if (!group.is_unreachable) return true;
   lock.unlock();
-  if (!kernel_cache_.raise_size(inode.node_id, kUnknownSize)) return false;
+  if (!kernel_cache_.raise_size(inode.node_id, kUnknownSize, std::byte{})) return false;
   inode.kernel_size.record_report(kUnknownSize);
   lock.lock();
   group.unknown_size_filehandles.insert(inode.handle.bytes);
@@ -518,6 +518,7 @@ void CacheCoherence::apply_list(uint32_t group_index,
                            inode.kernel_size.may_have_undone_refresh(),
                        inode.is_mapped});
     Update& update = updates.back();
+    update.listed_size = size;
     update.keeps_locked_pages =
         !update.has_stale_size && update.has_stale_pages && !inode.read_write_files.is_empty();
     group.is_keeping_locked_pages |= update.keeps_locked_pages;
@@ -890,7 +891,7 @@ void CacheCoherence::monitor_update(const UpdatePointer& running) {
       inode->resize_start_time.load() <=
           scheduler_.get_time() - kResizeTimeout - 2 * running->first_attempt_duration;
   lock.unlock();
-  if (may_be_deadlocked) mark_update_slow(running);
+  if (may_be_deadlocked) raise_size_beside_resize(running);
   if (needs_refresh) {
     scheduler_.submit_task(
         inode->node_id,
@@ -921,6 +922,42 @@ void CacheCoherence::monitor_update(const UpdatePointer& running) {
   if (needs_probe) handle_notification(inode->handle.group_index);
   scheduler_.call_after(std::clamp(age / 2, kMinMonitorInterval, kMaxMonitorInterval),
                         [=, this] { monitor_update(running); });
+}
+
+void CacheCoherence::raise_size_beside_resize(const UpdatePointer& running) {
+  const std::shared_ptr<Inode> inode = running->update.file.inode;
+  const uint64_t size = running->update.listed_size;
+  std::unique_lock lock(mutex_);
+  if (slow_updates_.contains(running) || std::exchange(running->has_started_raise, true)) return;
+  const auto& files = groups_[inode->handle.group_index].files;
+  std::optional<client::File> reader;
+  // A write-back would take the stored byte for a program's.
+  if (const auto file = files.find(inode->handle.bytes);
+      file != files.end() && size > 0 && inode->read_write_files.is_empty()) {
+    for (const OpenHandle* handle : file->second.handles) {
+      if (handle->access != client::Access::kWrite) reader = handle->file;
+    }
+  }
+  lock.unlock();
+  if (!reader) return mark_update_slow(running);
+  inode->has_raised_size = true;
+  const auto last_byte = std::make_shared<std::byte>();
+  const auto raise = [=, this] {
+    inode->kernel_size.record_report(size);
+    if (!kernel_cache_.raise_size(inode->node_id, size, *last_byte)) return false;
+    // The call can have ended, and a refresh can have given the kernel a lower size.
+    if (!inode->kernel_size.is_resizing()) {
+      inode->kernel_size.record_report(size);
+      start_refresh(*inode);
+    }
+    return kernel_cache_.invalidate_range(inode->node_id, 0, /*size=*/0);
+  };
+  server_.read_data(
+      *reader, size - 1, {last_byte.get(), 1}, [=, this](const client::Result<size_t>& read_size) {
+        if (read_size.value_or(0) == 0) return mark_update_slow(running);
+        scheduler_.submit_task(get_size_queue_id(inode->node_id, ++last_queue_serial_), raise,
+                               [=, this](bool /*is_raised*/) { mark_update_slow(running); });
+      });
 }
 
 void CacheCoherence::confirm_size_beside_reads(const UpdatePointer& running) {

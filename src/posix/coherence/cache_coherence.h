@@ -117,7 +117,8 @@ class CacheCoherence {
     Duration timeout = std::chrono::milliseconds{10};
     bool has_waiting_writer = false;
     bool keeps_locked_pages = false;  ///< See `find_current_locked_ranges`.
-    TimePoint creation_time{};        ///< Set when it starts to run.
+    uint64_t listed_size = 0;
+    TimePoint creation_time{};  ///< Set when it starts to run.
   };
   /// Of a local truncation that began after an update.
   enum class TruncationState : uint8_t { kNone, kSent, kAnswered };
@@ -136,6 +137,7 @@ class CacheCoherence {
     bool is_awaiting_inode_lock = false;
     Duration first_attempt_duration{};
     bool is_monitored = false;
+    bool has_started_raise = false;
     bool has_extra_refresh = false;              ///< One from `monitor_update` is pending.
     std::optional<uint64_t> bypassed_read_id{};  ///< Of the last drop from `monitor_update`.
     TruncationState truncation_state = TruncationState::kNone;
@@ -245,6 +247,9 @@ class CacheCoherence {
   /// Until the update has finished, applies what it can without waiting for blocked calls.
   void start_monitoring(const UpdatePointer& running);
   void monitor_update(const UpdatePointer& running);
+  /// For an update whose writer must not wait for a local truncation, fallocate or copy. Gives the
+  /// kernel the size if it has grown, and then makes the update slow.
+  void raise_size_beside_resize(const UpdatePointer& running);
   /// For an update whose refresh can be waiting for a page read, or for a task that does.
   void confirm_size_beside_reads(const UpdatePointer& running);
   /// For a server that reports no changes.

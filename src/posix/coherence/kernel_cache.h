@@ -40,9 +40,9 @@ class KernelCache {
   /// Gives the kernel the current size once, without waiting for a running refresh. The kernel
   /// takes it before it waits for the file's locked pages. Must be a task in such a queue too.
   virtual bool report_size(const Inode& inode) = 0;
-  /// Raises the kernel's size to `size`, and stores a zero at its end if that page is cached. Waits
+  /// Raises the kernel's size to `size`, and stores `last_byte` if its page is cached. Waits
   /// only for that page, and needs no queue.
-  virtual bool raise_size(NodeId node_id, uint64_t size) = 0;
+  virtual bool raise_size(NodeId node_id, uint64_t size, std::byte last_byte) = 0;
 
   /// Returns once the calls that hold the kernel's lock of `inode` have ended, and `locked_action`,
   /// which may be null, has run under that lock. Must be a task in the queue from

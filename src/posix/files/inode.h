@@ -71,6 +71,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   /// While the size is being set: since when that call can have been waiting for other mounts to
   /// take its change. `TimePoint::max()` if it changes nothing that they cache.
   std::atomic<TimePoint> resize_start_time = TimePoint::max();
+  /// The KernelCache has been given another client's size during such a call.
+  std::atomic<bool> has_raised_size = false;
   /// Held by the KernelCache during a refresh, and while it opens the file for a write-back. That
   /// open makes the kernel discard the attributes in flight.
   mutable std::timed_mutex refresh_mutex;
