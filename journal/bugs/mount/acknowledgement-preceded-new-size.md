@@ -12,3 +12,18 @@ The first version still lost 2 of 300 copies in about one run of eight, which le
 **Tests:** `core/size_is_stale_beside_local_change`, also with `--chmod`.
 
 **Cost:** Two mounts, one of them 10 ms away, made 142 truncations of one file in 4 s instead of 333 (one run each, on a busy host).
+
+## Beside a call that has waited for 50 ms
+
+The writer is then released, and `sendfile` missed its append until the local call had ended.
+
+**Fix:** The kernel ignores all attributes during such a call, but `FUSE_NOTIFY_STORE` raises its size all the same. Before it releases the writer, the mount reads the file's last byte,
+stores it, and drops the pages. The reply to a truncation would lower the size again, so after such a store it carries the size from a further GETATTR.
+
+**Rejected:** Storing a zero needs no read. But the kernel marks a page as current if the stored byte is its first and the file's last, so a concurrent reader could get that zero.
+
+**Cost:** One round trip more for that writer, and one for that truncation.
+
+**What remains:** A smaller size, which no notification can give. And a file that can be mapped for writing, whose write-back would take the stored byte for a program's.
+
+**Test:** `mount/size_is_stale_during_pending_truncation`.

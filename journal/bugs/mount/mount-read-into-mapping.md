@@ -29,6 +29,30 @@ took 456 µs instead of 16 on a busy host, for all programs, so that was undone.
 The forced case now reads four records in one thread. With one record, it passed on a mount that protected only a thread's first read.
 
 **Review.** A second model checked the claim that this has no fix, by reading, and found it too wide. The test calls `mmap` once, before its reads, so
-what drops its pages is the mount's own invalidation at another process's lock. Untried: spare every page under a local exclusive lock, and update
-other clients' bytes in it with `FUSE_NOTIFY_STORE`. That would leave unlocked reads and a concurrent `mmap`. For `syncfs`, later kernels offer
-`FUSE_HAS_SYNCFS`, at the price that a stopped mount blocks `sync`.
+what dropped its pages was the mount's own invalidation at another process's unlock. It proposed to spare locked pages, and to update them with `FUSE_NOTIFY_STORE`.
+
+## The mount's own drops
+
+The review was right. These drops are gone, which protects reads that the mount does not see.
+
+| Drop | Now | Test |
+|---|---|---|
+| At each unlock or `close` | The pages are written back, and stay. | `mount/withheld-read-into-mapping --other-source` |
+| At each `open` | They stay while the file has a local exclusive lock and no update is pending. | The same with `--open` |
+| Past 64 MiB of copies | The latest 16 MiB stay. An unlock evicts past 32 MiB, so that a short transaction never reaches the limit. | `mount/large-read-into-mapping` |
+| At another client's write | Up to 1 MiB of pages under local exclusive locks are compared with the server's, and stay if they are equal. | The first with `--other-mount`, and `mount/locked-page-shows-neighbor-write` |
+
+With `--other-source`, `mount/read-into-mapping` lost 60 of 3,000 records before and none after; with `--other-mount` too, 5 and none (one run each, on a busy host).
+I expected the drop at 64 MiB to lose data too, and a commit message says so. But the large read also passed before the change, in one run, so that test only guards the new eviction.
+
+**A wrong guess:** At first every `open` kept the pages. That also removed the write-back before a truncating open, on which
+`core/truncating_open_of_mapped_file_passes_fence` relies.
+
+**Not built:** `FUSE_NOTIFY_STORE` for another client's bytes in a locked page. A write-back between the store and the update of the mount's copy would send those bytes
+as a program's, and overwrite that client's next write. A local `pwrite` to the page would still drop it, in `fuse_direct_io`.
+
+**Cost:** Another client's write waits for up to two more round trips of a mount that has cached pages under an exclusive lock, and that mount's locks wait with it.
+Up to 32 MiB of copies for each file outlive an unlock.
+
+**What remains:** The kernel's own drops, at an `mmap`, a resize, or a `write` to the same page. `mount/withheld-read-into-mapping --other-source --mmap` loses all four records.
+So do the mount's drops at a lost connection, for changed pages, and for pages without a lock in that file when another client writes or a process opens it.

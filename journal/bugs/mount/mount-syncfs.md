@@ -17,6 +17,8 @@
 **Fix:** Every write of a mount is stable. The class that predicted an `fsync` is gone.
 
 **No fix for mappings:** For the same reason, `syncfs` does not wait for the stores into a shared mapping. They need `msync`.
+`FUSE_HAS_SYNCFS` has since been accepted for a release after 7.3. None of the three kernels of the tests offers it, so its use could not be tested and was not built.
+It would also make a stopped mount block the host's `sync`.
 
 **Tests:** `mount/syncfs-does-not-commit`, and `MountWriteTest.LeavesNothingToCommit`.
 

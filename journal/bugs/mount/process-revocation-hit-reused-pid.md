@@ -8,5 +8,6 @@
 
 **Open:** If the later job has locked too, the ID names two holders. The server waits for all owners with that ID, and revokes the whole mount after a lease otherwise,
 so the mount cannot choose one. The command would have to name an owner.
+A refusal would have to come from the mount too, since the server cannot tell the two processes apart, but the library answers the callback before the mount sees it. Neither was built.
 
 **Test:** `mount/process-revocation-hits-reused-pid --no-lock`. Without the option it is open.

@@ -12,6 +12,8 @@ Callers outside the mount's PID namespace all have the ID 0, so their latest loo
 a name in its directory, which a rename keeps locked. A file that is open or special must keep its inode, so its caller gets `ESTALE`, which repeats the call.
 So does a directory within one parent, unless the kernel has another directory at the target. Between two parents, the kernel itself gives `ESTALE`.
 
+With both callers outside the namespace, 208 of 3,000 jobs had two owners before, and none after (one run each).
+
 **A wrong guess:** At first every directory got a new node ID too. `getcwd` in a moved directory then kept its old path, and `mount/getcwd-after-mkdir-of-moved-directory --untraceable` failed.
 
 **A mistake:** The first version identified the target by resolving its parent in a thread of the mount. It passed the tester's script, whose server does not squash root. But a squashed mount
