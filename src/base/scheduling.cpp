@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <cstdint>
 #include <fstream>
@@ -31,7 +30,7 @@ std::optional<double> read_cgroup_quota(const std::filesystem::path& directory) 
   return quota / period;
 }
 
-void set_policy_with_short_slice(uint32_t policy, uint64_t slice_nanoseconds = 100'000) {
+void set_policy_with_short_slice(uint32_t policy) {
   // The first version of struct sched_attr, which glibc 2.36 does not declare.
   struct {
     uint32_t size = sizeof(*this);
@@ -42,7 +41,7 @@ void set_policy_with_short_slice(uint32_t policy, uint64_t slice_nanoseconds = 1
     uint64_t runtime_nanoseconds = 100'000;
     uint64_t deadline = 0;
     uint64_t period = 0;
-  } attributes{.policy = policy, .runtime_nanoseconds = slice_nanoseconds};
+  } attributes{.policy = policy};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
@@ -99,20 +98,7 @@ void restrict_to_cpu_share(size_t index, size_t count) {
 
 void request_short_time_slice() { set_policy_with_short_slice(SCHED_OTHER); }
 
-bool has_trial_flag(char flag) {
-  static const std::string flags = getenv("RANGEFS_TRIAL") ? getenv("RANGEFS_TRIAL") : "";
-  return flags.find(flag) != std::string::npos;
-}
-
-void request_loop_scheduling() {
-  if (has_trial_flag('s')) set_policy_with_short_slice(SCHED_OTHER, 500'000);
-}
-
-void request_background_scheduling() {
-  set_policy_with_short_slice(SCHED_BATCH, has_trial_flag('s') ? 3'000'000 : 100'000);
-  if (has_trial_flag('i')) request_idle_scheduling();
-  if (has_trial_flag('a')) restrict_to_cpus(std::array{list_available_cpus().back()});
-}
+void request_background_scheduling() { set_policy_with_short_slice(SCHED_BATCH); }
 
 bool request_idle_scheduling() {
   const sched_param parameters{};

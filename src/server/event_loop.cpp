@@ -4,8 +4,6 @@
 #include "base/thread_start.h"
 
 namespace rangefs {
-bool has_trial_flag(char flag);
-void request_loop_scheduling();
 namespace {
 
 using namespace std::chrono_literals;
@@ -36,12 +34,7 @@ void EventLoop::stop() {
 void EventLoop::run_loop(Group loops, size_t index) {
   pthread_setname_np(pthread_self(), "rangefs-loop");
   // Otherwise the scheduler often wakes a loop behind a running one, for a whole time slice.
-  if (has_trial_flag('a')) {
-    restrict_to_cpus(std::array{list_available_cpus().at(index)});
-  } else {
-    restrict_to_cpu_share(index, loops.size());
-  }
-  request_loop_scheduling();
+  restrict_to_cpu_share(index, loops.size());
   connections_->bind_to_thread();
   // The last loop is reserved for the mount, which would wait while it served an overloaded one.
   const bool is_reserved = index + 1 == loops.size();

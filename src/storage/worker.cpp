@@ -10,13 +10,9 @@
 #include "base/thread_start.h"
 
 namespace rangefs {
-bool has_trial_flag(char flag);
 
 void Worker::start(const char* thread_name, Schedule schedule, std::function<bool()> run_step) {
-  thread_ = std::jthread{[this, thread_name, schedule, run_step = std::move(run_step)] {
-    if (thread_name == std::string_view{"store-admit"} && has_trial_flag('n')) {
-      request_short_time_slice();
-    } else
+  thread_ = std::jthread{[this, schedule, run_step = std::move(run_step)] {
     request_background_scheduling();  // A preempted event loop may hold the log's mutex.
     while (!is_stopping_) {
       is_woken_ = false;
@@ -103,9 +99,6 @@ bool TaskQueue::run_task(std::unique_lock<std::mutex>& lock) {
 }
 
 void TaskQueue::run_thread() {
-  if (has_trial_flag('n') && std::string_view{thread_name_}.starts_with("store-write")) {
-    request_background_scheduling();
-  }
   std::unique_lock lock{mutex_};
   while (true) {
     condition_.wait(lock, [&] { return is_stopping_ || !tasks_.empty(); });

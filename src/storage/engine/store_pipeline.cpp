@@ -5,7 +5,6 @@
 #include "base/check.h"
 
 namespace rangefs {
-bool has_trial_flag(char flag);
 namespace {
 
 using namespace std::chrono_literals;
@@ -324,7 +323,7 @@ bool StorePipeline::run_apply_step() {
   // applied with pauses.
   const TimePoint now = BootClock::now();
   const bool is_burst = load_.detect_burst(now, log_.get_progress().end_offset);
-  if (is_burst && !has_trial_flag('n')) catch_up_deadline_ = now + kMaxCatchUpDuration;
+  if (is_burst) catch_up_deadline_ = now + kMaxCatchUpDuration;
   const bool may_lag = now < catch_up_deadline_ && waiter_count_ == 0 &&
                        log_.get_write_headroom() > options_.write_buffer_bytes;
   if (is_burst && may_lag) {
@@ -367,7 +366,7 @@ bool StorePipeline::run_checkpoint_step() {
 
 bool StorePipeline::run_maintenance_step() {
   if (log_.get_failure()) return false;
-  if (!has_trial_flag('n') && prepare_burst()) return true;
+  if (prepare_burst()) return true;
   const bool is_urgent = archiver_.get_backlog_ratio() >= kMaxBacklogRatio ||
                          space_.get_spare_bytes() < kMinSpareBytesToPause;
   if (!is_urgent && pause_for_requests(maintenance_worker_)) {
