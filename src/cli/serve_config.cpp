@@ -197,7 +197,6 @@ class ConfigLoader {
     config.store.scrub_bytes_per_second = settings_.scrub_mib_per_second << 20;
     config.store.write_buffer_bytes =
         std::min(config.store.write_buffer_bytes, config.store.log_bytes / 4);
-    config.store.max_burst_bytes = 6 * config.store.write_buffer_bytes;
     if (!settings_.store_id_file.empty()) {
       config.store_id_file = fs::absolute(settings_.store_id_file);
     }

@@ -28,9 +28,6 @@ struct StoreOptions {
   uint64_t max_log_bytes = 0;
   /// Writes get kWouldBlock while this many logged bytes have not reached the block pool.
   uint64_t write_buffer_bytes = uint64_t{32} << 20;
-  /// The write buffer of a store with threads grows by 5 KiB for each file, up to this size. The
-  /// writes of a short burst stay there until it ends, which leaves half a core to its requests.
-  uint64_t max_burst_bytes = 0;
   /// The pace at which a store with threads verifies its data on the device; 0 for never.
   uint64_t scrub_bytes_per_second = uint64_t{16} << 20;
   /// The most time between the starts of two such passes, unless a pass takes longer.

@@ -82,9 +82,8 @@ TEST(GroupCommitTest, MutationsThatNobodyAwaitsShareASyncAndStillBecomeDurable) 
 
 TEST(BurstTest, WritesThatWaitInMemoryAreReadableAndReachThePoolWithoutFurtherLoad) {
   constexpr FileId kEndFileId = 2000;
-  const auto store = unwrap(LogStore::open(
-      std::make_shared<MemoryDisk>(),
-      {.log_bytes = 32 << 20, .write_buffer_bytes = 1 << 20, .max_burst_bytes = 8 << 20}));
+  const auto store = unwrap(LogStore::open(std::make_shared<MemoryDisk>(),
+                                           {.log_bytes = 32 << 20, .write_buffer_bytes = 1 << 20}));
   const auto make_record = [](FileId file_id, int pass) {
     return fmt::format("{:4095}{}", file_id, pass);
   };

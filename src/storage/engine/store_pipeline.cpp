@@ -1,7 +1,5 @@
 #include "storage/engine/store_pipeline.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/check.h"
 
 namespace rangefs {
@@ -12,10 +10,6 @@ using namespace std::chrono_literals;
 /// The apply thread polls at this interval while frames arrive, which spares commits a wake-up.
 constexpr Worker::Schedule kApplySchedule{2ms, 500ms};
 constexpr uint64_t kMinApplyBatchBytes = 64 << 10;
-constexpr size_t kCatchUpBatchBytes = 1 << 20;
-constexpr auto kMaxCatchUpDuration = 3s;
-/// Holds the storm of a close. See journal/measurements/where-the-time-goes-in-a-group.md.
-constexpr uint64_t kBurstBytesPerFile = 5 << 10;
 constexpr Worker::Schedule kAdmissionSchedule{500us, 1h};
 constexpr Worker::Schedule kMarkSchedule{25ms, 10s};
 /// Also the interval at which free space is queried.
@@ -305,12 +299,11 @@ bool StorePipeline::pause_for_requests(Worker& worker) const {
   return pause > Duration{};
 }
 
-bool StorePipeline::prepare_burst() {
+bool StorePipeline::prefault_write_buffer() {
   const LogProgress progress = log_.get_progress();
   // A store that is hardly written keeps little memory.
   return progress.end_offset - progress.replay_end_offset >= options_.write_buffer_bytes / 4 &&
-         log_.extend_write_buffer(std::min(state_.files.get_file_count() * kBurstBytesPerFile,
-                                           options_.max_burst_bytes));
+         log_.prefault_write_buffer();
 }
 
 bool StorePipeline::are_writes_about_to_wait() {
@@ -319,19 +312,9 @@ bool StorePipeline::are_writes_about_to_wait() {
 
 bool StorePipeline::run_apply_step() {
   apply_worker_.set_urgent(are_writes_about_to_wait());
-  // While the usual write buffer remains free, the writes of a burst stay in memory, and are then
-  // applied with pauses.
-  const TimePoint now = BootClock::now();
-  const bool is_burst = load_.detect_burst(now, log_.get_progress().end_offset);
-  if (is_burst) catch_up_deadline_ = now + kMaxCatchUpDuration;
-  const bool may_lag = now < catch_up_deadline_ && waiter_count_ == 0 &&
-                       log_.get_write_headroom() > options_.write_buffer_bytes;
-  if (is_burst && may_lag) {
-    apply_worker_.wake();
-    return false;
-  }
+  load_.detect_burst(BootClock::now(), log_.get_progress().end_offset);
   { const std::lock_guard turnstile{apply_turnstile_}; }
-  const bool has_applied = apply_frames(may_lag ? kCatchUpBatchBytes : SIZE_MAX);
+  const bool has_applied = apply_frames();
   if (has_applied && checkpointer_->has_work()) checkpoint_worker_.wake();
   // It frees the blocks of large deleted files.
   if (has_applied && space_.refuses_growth()) maintenance_worker_.wake();
@@ -339,7 +322,7 @@ bool StorePipeline::run_apply_step() {
   const LogProgress progress = log_.get_progress();
   const uint64_t backlog_size = progress.synced_offset - progress.applied_offset;
   if (has_applied && backlog_size > 0) apply_worker_.wake();
-  return has_applied && !may_lag && backlog_size >= kMinApplyBatchBytes;
+  return has_applied && backlog_size >= kMinApplyBatchBytes;
 }
 
 bool StorePipeline::run_checkpoint_step() {
@@ -366,7 +349,7 @@ bool StorePipeline::run_checkpoint_step() {
 
 bool StorePipeline::run_maintenance_step() {
   if (log_.get_failure()) return false;
-  if (prepare_burst()) return true;
+  if (prefault_write_buffer()) return true;
   const bool is_urgent = archiver_.get_backlog_ratio() >= kMaxBacklogRatio ||
                          space_.get_spare_bytes() < kMinSpareBytesToPause;
   if (!is_urgent && pause_for_requests(maintenance_worker_)) {
@@ -464,8 +447,6 @@ IoResult<> StorePipeline::run_tasks_until(absl::FunctionRef<bool()> is_done) {
 
 IoResult<> StorePipeline::wait_until(absl::FunctionRef<bool()> is_done) {
   if (!options_.has_threads) return run_tasks_until(is_done);
-  ++waiter_count_;
-  const absl::Cleanup end_wait = [this] { --waiter_count_; };
   checkpoint_worker_.wake();
   while (!is_done()) {
     RANGEFS_RETURN_IF_ERROR(log_.check_running());

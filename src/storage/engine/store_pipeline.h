@@ -65,9 +65,7 @@ class StorePipeline {
   IoResult<> wait_until(absl::FunctionRef<bool()> is_done);
   IoResult<> check_writable();
   void write_log_mark();
-  bool apply_frames(size_t max_size = SIZE_MAX) {
-    return applier_.apply_frames(std::min(max_size, apply_prefetcher_.prefetch_batch()));
-  }
+  bool apply_frames() { return applier_.apply_frames(apply_prefetcher_.prefetch_batch()); }
   /// Unless clients have more space than that, returns to the file system what the previous process
   /// wrote after its last checkpoint, which counts as neither used nor free. Returns whether it
   /// did.
@@ -81,8 +79,7 @@ class StorePipeline {
   std::optional<Duration> run_archive_slice();
   /// Sleeps briefly if requests need the device, and returns whether it did.
   bool pause_for_requests(Worker& worker) const;
-  /// Allocates part of the memory that holds the writes of a burst. Returns whether it did.
-  bool prepare_burst();
+  bool prefault_write_buffer();
   [[nodiscard]] bool are_writes_about_to_wait();
   uint64_t compute_commit_headroom(const LogWriter::Lock& lock);
   bool wake_queued_writers();
@@ -111,10 +108,8 @@ class StorePipeline {
   CommitWindow commit_window_;                     ///< Guarded by the log's mutex.
   std::atomic<uint64_t> refused_write_count_ = 0;  ///< Besides those that the log counts.
 
-  std::atomic<size_t> waiter_count_ = 0;  ///< In `wait_until`.
   bool may_have_pool_tail_ = true;
   uint64_t marked_offset_ = 0;
-  TimePoint catch_up_deadline_;
   TimePoint checkpoint_deadline_;
   std::atomic<uint64_t> scrubbed_bytes_ = 0;
   uint64_t checkpointed_scrub_bytes_ = 0;

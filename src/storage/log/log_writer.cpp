@@ -137,8 +137,8 @@ tl::unexpected<IoError> LogWriter::make_halt_error() const {
 }
 
 uint64_t LogWriter::compute_write_headroom() const {
-  const uint64_t buffer_end_offset = progress_.end_offset - get_buffered_size() +
-                                     options_.write_buffer_bytes + buffer_extension_bytes_;
+  const uint64_t buffer_end_offset =
+      progress_.end_offset - get_buffered_size() + options_.write_buffer_bytes;
   const uint64_t limit_offset = std::min(buffer_end_offset, write_limit_offset_);
   if (progress_.end_offset >= limit_offset || hooks_.is_pool_overcommitted()) return 0;
   return limit_offset - progress_.end_offset;
@@ -147,14 +147,6 @@ uint64_t LogWriter::compute_write_headroom() const {
 uint64_t LogWriter::get_write_headroom() {
   const Lock lock{*this};
   return compute_write_headroom();
-}
-
-bool LogWriter::extend_write_buffer(uint64_t byte_count) {
-  if (buffer_pool_->add_spare_buffer(options_.write_buffer_bytes + byte_count)) return true;
-  Lock lock{*this};
-  buffer_extension_bytes_ = byte_count;
-  lock.wakes_commit_thread_ = can_run_callbacks();
-  return false;
 }
 
 void LogWriter::open_frame(size_t payload_size) {
@@ -270,7 +262,7 @@ IoResult<LogPosition> LogWriter::append_batch(std::string_view bytes) {
   }
   // A standby may use most of the log's last quarter: the batch may be a recovery record that the
   // primary accepted while it refused writes.
-  if (get_buffered_size() >= 2 * options_.write_buffer_bytes + buffer_extension_bytes_ ||
+  if (get_buffered_size() >= 2 * options_.write_buffer_bytes ||
       progress_.end_offset - progress_.checkpoint_offset >= file_.get_capacity() / 8 * 7 ||
       hooks_.is_pool_overcommitted()) {
     return make_io_error(IoErrorKind::kWouldBlock, "the write buffer is full");

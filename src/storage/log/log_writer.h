@@ -102,9 +102,11 @@ class LogWriter {
   void set_checkpoint_offset(uint64_t offset);
   /// Writes are refused while the log reaches this offset.
   void set_write_limit(uint64_t offset);
-  /// Takes one step towards a write buffer that is `byte_count` larger than the options' and has
-  /// resident memory. Returns whether more remain. One call at a time.
-  bool extend_write_buffer(uint64_t byte_count);
+  /// Makes one more part of the write buffer resident. Returns false once all of it is. One call at
+  /// a time.
+  bool prefault_write_buffer() {
+    return buffer_pool_->add_spare_buffer(options_.write_buffer_bytes);
+  }
   /// How much more can be logged before writes wait for the write buffer or the log.
   [[nodiscard]] uint64_t get_write_headroom();
   void set_out_of_space(bool is_out_of_space);
@@ -203,7 +205,6 @@ class LogWriter {
 
   LogProgress progress_;
   uint64_t write_limit_offset_ = 0;
-  uint64_t buffer_extension_bytes_ = 0;
   LogCursor last_cursor_;
   LogPosition replicated_position_ = UINT64_MAX;
   LogPosition remote_position_ = 0;  ///< Durable without the local disk.
