@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 #include <cmath>
 #include <cstdint>
 #include <fstream>
@@ -30,7 +31,8 @@ std::optional<double> read_cgroup_quota(const std::filesystem::path& directory) 
   return quota / period;
 }
 
-void set_policy_with_short_slice(uint32_t policy) {
+/// A `slice` of 0 is the kernel's default, which is at least 0.7 ms.
+void set_policy(uint32_t policy, std::chrono::nanoseconds slice) {
   // The first version of struct sched_attr, which glibc 2.36 does not declare.
   struct {
     uint32_t size = sizeof(*this);
@@ -38,10 +40,10 @@ void set_policy_with_short_slice(uint32_t policy) {
     uint64_t flags = 0;
     int32_t nice = getpriority(PRIO_PROCESS, 0);
     uint32_t priority = 0;
-    uint64_t runtime_nanoseconds = 100'000;
+    uint64_t runtime_nanoseconds = 0;
     uint64_t deadline = 0;
     uint64_t period = 0;
-  } attributes{.policy = policy};
+  } attributes{.policy = policy, .runtime_nanoseconds = static_cast<uint64_t>(slice.count())};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
@@ -96,9 +98,11 @@ void restrict_to_cpu_share(size_t index, size_t count) {
   restrict_to_cpus(share);
 }
 
-void request_short_time_slice() { set_policy_with_short_slice(SCHED_OTHER); }
+void request_short_time_slice() { set_policy(SCHED_OTHER, std::chrono::microseconds{100}); }
 
-void request_background_scheduling() { set_policy_with_short_slice(SCHED_BATCH); }
+void request_event_loop_scheduling() { set_policy(SCHED_OTHER, std::chrono::microseconds{500}); }
+
+void request_background_scheduling() { set_policy(SCHED_BATCH, {}); }
 
 bool request_idle_scheduling() {
   const sched_param parameters{};

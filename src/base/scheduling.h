@@ -30,8 +30,12 @@ void restrict_to_cpu_share(size_t index, size_t count);
 /// of the CPU does not change. Kernels before Linux 6.12 ignore the request.
 void request_short_time_slice();
 
-/// Keeps the calling thread from preempting another on waking, and shortens its turns on a CPU that
-/// it shares. Its share of the CPU does not change.
+/// Gives the calling thread a time slice between the short one and the default. On waking, it can
+/// then preempt a background thread, and a thread with the short slice can still preempt it.
+void request_event_loop_scheduling();
+
+/// Keeps the calling thread from preempting another on waking, and gives it the default time slice.
+/// Its share of the CPU does not change.
 void request_background_scheduling();
 
 /// Lets every other thread preempt the calling one. Returns false if the kernel refuses that.

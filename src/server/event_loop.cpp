@@ -35,6 +35,7 @@ void EventLoop::run_loop(Group loops, size_t index) {
   pthread_setname_np(pthread_self(), "rangefs-loop");
   // Otherwise the scheduler often wakes a loop behind a running one, for a whole time slice.
   restrict_to_cpu_share(index, loops.size());
+  request_event_loop_scheduling();
   connections_->bind_to_thread();
   // The last loop is reserved for the mount, which would wait while it served an overloaded one.
   const bool is_reserved = index + 1 == loops.size();
