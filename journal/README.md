@@ -166,6 +166,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [One log with group commit](design/storage/group-commit-log.md)
 - [A log that grows with the store](design/storage/log-growth.md)
 - [Nearly full disks, and file systems without non-blocking reads](design/storage/nearly-full-disks-and-zfs.md)
+- [The store applies a burst at once](design/storage/no-burst-buffer.md)
 - [A commit takes one sync](design/storage/one-sync-commit.md)
 - [Writers past the store's capacity](design/storage/ordered-write-admission.md)
 - [The store during the storm](design/storage/peaks-of-load.md)
