@@ -314,13 +314,8 @@ bool StorePipeline::run_apply_step() {
   apply_worker_.set_urgent(are_writes_about_to_wait());
   load_.detect_burst(BootClock::now(), log_.get_progress().end_offset);
   { const std::lock_guard turnstile{apply_turnstile_}; }
-<<<<<<< HEAD
-  const bool has_applied = apply_frames(may_lag ? kCatchUpBatchBytes : SIZE_MAX);
-  if (has_applied && checkpointer_->handle_written_blocks()) checkpoint_worker_.wake();
-=======
   const bool has_applied = apply_frames();
-  if (has_applied && checkpointer_->has_work()) checkpoint_worker_.wake();
->>>>>>> main
+  if (has_applied && checkpointer_->handle_written_blocks()) checkpoint_worker_.wake();
   // It frees the blocks of large deleted files.
   if (has_applied && space_.refuses_growth()) maintenance_worker_.wake();
   // Small batches would rewrite a block, or a file's block map, for each change.
