@@ -191,7 +191,7 @@ tl::expected<void, std::string> run_mount(MountOptions options,
     client::set_shared_lock_check([locks = services.descriptions](uint32_t process_id) {
       return locks->has_shared_lock(static_cast<pid_t>(process_id));
     });
-    RequestLoop loop(client, session.get(), channel->get_reply_writer());
+    RequestLoop loop(client, session.get(), *channel);
     spdlog::info("mounted {} at {}", options.source, options.mountpoint);
     const ExitWatchdog watchdog(fuse_session_fd(session.get()), kernel_mount->get_device());
     dispatcher.attribute_handler.finish_startup(root.attributes);

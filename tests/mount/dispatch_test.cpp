@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/socket.h>
 
@@ -6,8 +7,10 @@
 
 #include "base/scheduling.h"
 #include "base/unique_fd.h"
+#include "mount/fuse/offload_queue.h"
 #include "mount/fuse/poll_policy.h"
 #include "mount/fuse/reply_writer.h"
+#include "mount/fuse/request_reader.h"
 #include "support/wait.h"
 
 namespace rangefs::mount {
@@ -81,6 +84,94 @@ TEST_F(ReplyWriterTest, WritesEachReplyOnceWhateverTheBatchSize) {
     std::ranges::sort(received);
     ASSERT_EQ(received, expected);
   }
+}
+
+class RequestReaderTest : public ReplyWriterTest {
+ protected:
+  void SetUp() override {
+    ReplyWriterTest::SetUp();
+    ASSERT_EQ(fcntl(input_.get(), F_SETFL, O_NONBLOCK), 0);
+    reader_.emplace(input_.get());
+    send_request(0);
+    ASSERT_EQ(take_request(), 0);
+  }
+
+  void send_request(int value) {
+    ASSERT_EQ(write(output_.get(), &value, sizeof value), sizeof value);
+  }
+  std::optional<int> take_request() {
+    int value = 0;
+    if (reader_->read_request(&value, sizeof value) == sizeof value) return value;
+    EXPECT_EQ(errno, EAGAIN);
+    return std::nullopt;
+  }
+
+  std::optional<RequestReader> reader_;
+};
+
+TEST_F(RequestReaderTest, LoopMayBlockOnlyIfEachRequestMakesTheDescriptorReadable) {
+  send_request(1);
+  send_request(2);
+  EXPECT_FALSE(reader_->read_ahead());
+  reader_->start_read_ahead();
+  EXPECT_TRUE(reader_->read_ahead());
+  EXPECT_FALSE(reader_->try_stop_read_ahead());
+  EXPECT_FALSE(reader_->read_ahead());
+  EXPECT_EQ(take_request(), 1);
+  EXPECT_TRUE(reader_->try_stop_read_ahead());
+  EXPECT_EQ(take_request(), 2);
+}
+
+TEST_F(RequestReaderTest, ReadAheadIsBoundedAndEndsWithTheBacklog) {
+  constexpr int kRequestCount = RequestReader::kMaxQueuedCount + 1;
+  for (int value = 1; value <= kRequestCount; ++value) send_request(value);
+  reader_->start_read_ahead();
+  for (int value = 1; value <= kRequestCount; ++value)
+    EXPECT_EQ(reader_->read_ahead(), value < kRequestCount);
+  for (int value = 1; value <= kRequestCount; ++value) EXPECT_EQ(take_request(), value);
+  EXPECT_FALSE(reader_->read_ahead());
+  send_request(0);
+  EXPECT_FALSE(reader_->read_ahead());
+}
+
+TEST_F(RequestReaderTest, ConcurrentReadersKeepTheOrderOfRequests) {
+  constexpr int kBurstSize = 50;
+  const auto run_helper = [this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      if (!reader_->read_ahead()) std::this_thread::yield();
+    }
+  };
+  const std::jthread first_helper{run_helper};
+  const std::jthread second_helper{run_helper};
+  for (int expected = 0; expected < 400 * kBurstSize;) {
+    for (int index = 0; index < kBurstSize; ++index) send_request(expected + index);
+    reader_->start_read_ahead();
+    for (const int end_value = expected + kBurstSize; expected < end_value;) {
+      if (const std::optional<int> value = take_request()) {
+        ASSERT_EQ(*value, expected++);
+      } else {
+        std::this_thread::yield();
+      }
+    }
+  }
+}
+
+TEST(OffloadQueueTest, TaskIsPendingUntilTheLoopHasRunItsContinuation) {
+  OffloadQueue queue;
+  std::thread::id task_thread_id;
+  std::thread::id continuation_thread_id;
+  queue.submit_task([&]() -> OffloadQueue::Continuation {
+    task_thread_id = std::this_thread::get_id();
+    return [&] { continuation_thread_id = std::this_thread::get_id(); };
+  });
+  EXPECT_FALSE(queue.run_continuations());
+  std::thread{[&] { EXPECT_TRUE(queue.run_next_task()); }}.join();
+  EXPECT_FALSE(queue.run_next_task());
+  EXPECT_TRUE(queue.has_pending_task());
+  EXPECT_TRUE(queue.run_continuations());
+  EXPECT_FALSE(queue.has_pending_task());
+  EXPECT_NE(task_thread_id, continuation_thread_id);
+  EXPECT_EQ(continuation_thread_id, std::this_thread::get_id());
 }
 
 class ColocatedWriterTest : public ReplyWriterTest {

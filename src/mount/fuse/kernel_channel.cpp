@@ -31,7 +31,8 @@ KernelChannel::KernelChannel(fuse_session* session, RequestFilter& filter,
     : session_(session),
       allows_shared_mappings_(allows_shared_mappings),
       filter_(filter),
-      writer_(fuse_session_fd(session)) {
+      reader_(fuse_session_fd(session)),
+      writer_(fuse_session_fd(session), [this] { return assist_loop(); }) {
   RANGEFS_CHECK(instance == nullptr);
   instance = this;
   const fuse_custom_io functions{.writev = write_reply, .read = read_request};
@@ -39,6 +40,18 @@ KernelChannel::KernelChannel(fuse_session* session, RequestFilter& filter,
 }
 
 KernelChannel::~KernelChannel() { instance = nullptr; }
+
+bool KernelChannel::assist_loop() {
+  bool has_read = false;
+  for (size_t count = 0; count < RequestReader::kMaxQueuedCount && reader_.read_ahead(); ++count)
+    has_read = true;
+  return offload_queue_.run_next_task() || has_read;
+}
+
+void KernelChannel::offload_task(OffloadQueue::Task task) {
+  if (!instance->writer_.has_active_helper()) return task()();
+  instance->offload_queue_.submit_task(std::move(task));
+}
 
 ssize_t KernelChannel::refuse_request(uint64_t unique_id, int error_number) {
   fuse_out_header reply{.len = sizeof reply, .error = -error_number, .unique = unique_id};
@@ -56,12 +69,12 @@ void KernelChannel::add_capabilities(fuse_init_out& init) const {
   }
 }
 
-ssize_t KernelChannel::read_request(int descriptor, void* buffer, size_t size,
+ssize_t KernelChannel::read_request(int /*descriptor*/, void* buffer, size_t size,
                                     void* /*user_data*/) {
   const auto* header = static_cast<const fuse_in_header*>(buffer);
   ssize_t read_size = 0;
   do {
-    read_size = read(descriptor, buffer, size);
+    read_size = instance->reader_.read_request(buffer, size);
     if (read_size <= 0) return read_size;
   } while (header->opcode == FUSE_NOTIFY_REPLY);  // Caused by `can_invalidate_lookup`.
   instance->writer_.get_colocated_writer().record_request(

@@ -4,7 +4,9 @@
 
 #include <atomic>
 
+#include "mount/fuse/offload_queue.h"
 #include "mount/fuse/reply_writer.h"
+#include "mount/fuse/request_reader.h"
 
 struct fuse_in_header;
 struct fuse_init_out;
@@ -31,6 +33,11 @@ class KernelChannel {
   ~KernelChannel();
 
   ReplyWriter& get_reply_writer() { return writer_; }
+  RequestReader& get_request_reader() { return reader_; }
+  OffloadQueue& get_offload_queue() { return offload_queue_; }
+
+  /// Runs `task` on a helper thread if one is awake, and otherwise at once. Request loop only.
+  static void offload_task(OffloadQueue::Task task);
 
   /// Replies to OPEN, or to CREATE if `entry` is not null. Unless `is_cached`, the file bypasses
   /// the page cache, which locking would neither flush nor invalidate, and writes within its size
@@ -47,6 +54,8 @@ class KernelChannel {
   static bool invalidate_range(fuse_ino_t node_id, off_t offset, off_t size);
 
  private:
+  /// For the helpers. Returns false if there was no work.
+  bool assist_loop();
   ssize_t refuse_request(uint64_t unique_id, int error_number);
   void add_capabilities(fuse_init_out& init) const;
   static ssize_t read_request(int descriptor, void* buffer, size_t size, void* user_data);
@@ -57,7 +66,9 @@ class KernelChannel {
   uint32_t kernel_minor_version_ = 0;  ///< Used only by the thread that handles INIT.
   std::atomic<bool> has_sent_init_reply_ = false;
   RequestFilter& filter_;
-  ReplyWriter writer_;
+  RequestReader reader_;
+  OffloadQueue offload_queue_;
+  ReplyWriter writer_;  ///< Last, because its helpers use the others.
 };
 
 }  // namespace rangefs::mount

@@ -31,8 +31,10 @@ thread_local bool is_in_batch = false;
 
 }  // namespace
 
-ReplyWriter::ReplyWriter(int descriptor)
-    : descriptor_(descriptor), write_duration_(kMaximumHelperCount * kWriteDurationPerHelper) {
+ReplyWriter::ReplyWriter(int descriptor, std::function<bool()> do_other_work)
+    : descriptor_(descriptor),
+      do_other_work_(std::move(do_other_work)),
+      write_duration_(kMaximumHelperCount * kWriteDurationPerHelper) {
   // The loop and the callers need a CPU each.
   const size_t cpu_count = count_usable_cpus();
   const size_t count = cpu_count < 3 ? 0 : std::min(cpu_count / 2, kMaximumHelperCount);
@@ -137,7 +139,8 @@ void ReplyWriter::drain_queue(PollPolicy& poll_policy) {
     const TimePoint now = BootClock::now();
     // Waking a helper costs the loop as much as writing a reply, so the last one stays awake.
     if (active_helper_count_ == 1) deadline = std::max(deadline, backlog_end_time_.load());
-    if (write_next_reply()) {
+    const bool has_worked = do_other_work_();
+    if (write_next_reply() || has_worked) {
       poll_policy.record_work(now);
       deadline = BootClock::now() + kHelperPollDuration;
     } else if (poll_policy.should_poll(now, deadline)) {

@@ -24,7 +24,9 @@ namespace rangefs::mount {
 /// Thread-safe.
 class ReplyWriter {
  public:
-  explicit ReplyWriter(int descriptor);
+  /// An active helper calls `do_other_work` between its writes. That returns false if it has none.
+  explicit ReplyWriter(
+      int descriptor, std::function<bool()> do_other_work = [] { return false; });
   /// Writes the queued replies.
   ~ReplyWriter();
 
@@ -40,6 +42,7 @@ class ReplyWriter {
   /// Call when idle, because a helper may be waiting for a CPU. Returns false if no reply is
   /// queued.
   bool write_next_reply();
+  [[nodiscard]] bool has_active_helper() const { return has_backlog_ && active_helper_count_ > 0; }
   ColocatedWriter& get_colocated_writer() { return colocated_writer_; }
 
  private:
@@ -55,6 +58,7 @@ class ReplyWriter {
   void drain_queue(PollPolicy& poll_policy);
 
   int descriptor_;
+  const std::function<bool()> do_other_work_;
   // For the request loop only.
   size_t batch_reply_count_ = 0;
   std::vector<Reply> batch_;

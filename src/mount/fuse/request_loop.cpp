@@ -25,13 +25,18 @@ constexpr std::chrono::microseconds kDevicePollDuration{100};
 constexpr size_t kMinBusyRequestCount = 128;
 
 constexpr size_t kMaximumBatchSize = 32;
+/// A helper that is preempted during its read delays the loop. So the helpers read only after this
+/// many requests in a row have shown that the loop is behind.
+constexpr size_t kReadAheadBatchSize = 4;
 
 }  // namespace
 
-RequestLoop::RequestLoop(client::Client& client, fuse_session* session, ReplyWriter& replies)
+RequestLoop::RequestLoop(client::Client& client, fuse_session* session, KernelChannel& channel)
     : client_loop_(client, fuse_session_fd(session)),
       session_(session),
-      replies_(replies),
+      replies_(channel.get_reply_writer()),
+      reader_(channel.get_request_reader()),
+      offload_queue_(channel.get_offload_queue()),
       stop_event_(eventfd(0, EFD_CLOEXEC)) {
   RANGEFS_CHECK(stop_event_);
   RANGEFS_CHECK(fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK) == 0);
@@ -51,8 +56,8 @@ bool RequestLoop::handle_requests(fuse_buf& buffer) {
   for (size_t count = 0; count < kMaximumBatchSize;) {
     result = fuse_session_receive_buf(session_, &buffer);
     if (result > 0) {
+      if (++count % kReadAheadBatchSize == 0) reader_.start_read_ahead();
       fuse_session_process_buf(session_, &buffer);
-      ++count;
       ++run_request_count_;
       continue;
     }
@@ -63,8 +68,13 @@ bool RequestLoop::handle_requests(fuse_buf& buffer) {
     }
     client_loop_.flush_calls();
   }
+  offload_queue_.run_continuations();
   client_loop_.flush_calls();
   return result > 0 || result == -EAGAIN || result == -EINTR;
+}
+
+bool RequestLoop::try_prepare_wait() {
+  return !offload_queue_.has_pending_task() && reader_.try_stop_read_ahead();
 }
 
 bool RequestLoop::is_busy() const { return run_request_count_ >= kMinBusyRequestCount; }
@@ -81,11 +91,23 @@ void RequestLoop::run_thread() {
   client_loop_.attach_thread();
   fuse_buf buffer{};
   for (bool is_mounted = true, may_block = true; is_mounted && !is_stopping_;) {
+    if (may_block && !try_prepare_wait()) {
+      may_block = false;
+      std::this_thread::yield();
+    }
     const TimePoint start_time = BootClock::now();
     replies_.get_colocated_writer().write_late_replies(may_block ? TimePoint::max() : start_time);
     replies_.begin_batch();
-    const auto [has_request, has_client_event] = client_loop_.handle_events(may_block);
-    if (has_request) is_mounted = handle_requests(buffer);
+    const auto [is_readable, has_client_event] = client_loop_.handle_events(may_block);
+    const bool has_request = is_readable || reader_.has_queued_request();
+    // The helpers have had the time of that call, and may be waiting for a CPU.
+    while (offload_queue_.run_next_task()) {
+    }
+    if (has_request) {
+      is_mounted = handle_requests(buffer);
+    } else if (offload_queue_.run_continuations()) {
+      client_loop_.flush_calls();
+    }
     const TimePoint now = BootClock::now();
     replies_.end_batch(now);
     if (has_request || has_client_event) {

@@ -8,8 +8,8 @@
 #include "base/time.h"
 #include "base/unique_fd.h"
 #include "client/driver/event_loop.h"
+#include "mount/fuse/kernel_channel.h"
 #include "mount/fuse/poll_policy.h"
-#include "mount/fuse/reply_writer.h"
 
 namespace rangefs::mount {
 
@@ -19,7 +19,7 @@ namespace rangefs::mount {
 class RequestLoop {
  public:
   /// Starts the thread. `session` must be mounted. The arguments must outlive `join_thread`.
-  RequestLoop(client::Client& client, fuse_session* session, ReplyWriter& replies);
+  RequestLoop(client::Client& client, fuse_session* session, KernelChannel& channel);
   ~RequestLoop() { join_thread(); }
 
   /// Becomes readable when the thread ends, as it does when the file system is unmounted.
@@ -31,12 +31,16 @@ class RequestLoop {
   void run_thread();
   /// Handles a batch of requests. Returns false if the file system is unmounted.
   bool handle_requests(fuse_buf& buffer);
+  /// Returns false if a helper has a request or a task, which would not end a wait in epoll.
+  [[nodiscard]] bool try_prepare_wait();
   [[nodiscard]] bool is_busy() const;
   [[nodiscard]] TimePoint get_poll_deadline() const;
 
   client::EventLoop client_loop_;
   fuse_session* session_;
   ReplyWriter& replies_;
+  RequestReader& reader_;
+  OffloadQueue& offload_queue_;
   UniqueFd stop_event_;
   std::atomic<bool> is_stopping_ = false;
   size_t run_request_count_ = 0;  // Since the latest pause.
