@@ -129,7 +129,12 @@ void LookupHandler::start_lookup(const std::shared_ptr<Lookup>& lookup,
   const auto access = open_predictor_.predict_open(lookup->thread);
   if (!access || inodes_.find_directory(directory.node_id, lookup->name))
     return send_lookup(lookup);
-  send_lookup_as_open(lookup, *access);
+  // A prepared file that no OPEN takes would keep its delegation, or its space after an unlink.
+  KernelChannel::offload_task([=, this]() -> OffloadQueue::Continuation {
+    if (is_in_call_other_than_open(lookup->thread.thread_id))
+      return [=, this] { send_lookup(lookup); };
+    return [=, this] { send_lookup_as_open(lookup, *access); };
+  });
 }
 
 std::vector<std::string> LookupHandler::inspect_call(const Lookup& lookup,

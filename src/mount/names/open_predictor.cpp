@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 
-#include "mount/process/thread_status.h"
-
 namespace rangefs::mount {
 namespace {
 
@@ -41,8 +39,6 @@ std::optional<client::Access> OpenPredictor::predict_open(Thread thread) {
   const History& history = has_history(thread) ? get_history(thread) : first_lookup_history_;
   // All threads outside the mount's PID namespace have the ID 0.
   if (thread.thread_id == 0 || history.confidence <= 0) return std::nullopt;
-  // A prepared file that no OPEN takes would keep its delegation, or its space after an unlink.
-  if (is_in_call_other_than_open(thread.thread_id)) return std::nullopt;
   return history.access;
 }
 
