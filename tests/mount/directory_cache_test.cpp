@@ -90,7 +90,6 @@ TEST_F(DirectoryCacheTest, DistantMountRequestsAllDirectoriesOfANewPathTogether)
 
 TEST_F(DirectoryCacheTest, SecondOpenOfAFileTakesOneRequestAndFindsAReplacement) {
   write_text_file(changer_ / "file", "old");
-  proxy_->set_delay(Direction::kToClient, 2ms);
   std::this_thread::sleep_for(kLongerThanLease);
   Agent& job = start_agent();
   open_file(job, holder_ / "file", O_RDWR);

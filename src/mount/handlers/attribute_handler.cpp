@@ -110,13 +110,28 @@ void AttributeHandler::get_attributes(fuse_req_t request, fuse_ino_t node_id,
   if (inode->directory_id) return get_directory_attributes(request, inode);
   const Thread thread = credentials_.get_thread(request);
   // If the file has other descriptors, the kernel asks again for the permission check of an open.
-  if (const client::Node* node = open_predictor_.find_prepared_node(thread);
-      node != nullptr && node->handle == inode->handle &&
-      inode->kernel_size.is_exactly(node->attributes.size) &&
-      inode->kernel_permissions.is_exactly(node->attributes) &&
-      directory_cache_.has_high_latency(*inode) && is_opening(thread.thread_id)) {
-    return reply_attributes(request, *inode, node->attributes);
-  }
+  if (find_prepared_attributes(thread, *inode) == nullptr)
+    return query_file_attributes(request, thread, inode);
+  KernelChannel::offload_task([=, this]() -> OffloadQueue::Continuation {
+    return [=, this, is_open_call = is_opening(thread.thread_id)] {
+      const auto* attributes = is_open_call ? find_prepared_attributes(thread, *inode) : nullptr;
+      if (attributes == nullptr) return query_file_attributes(request, thread, inode);
+      reply_attributes(request, *inode, *attributes);
+    };
+  });
+}
+
+const client::Attributes* AttributeHandler::find_prepared_attributes(Thread thread,
+                                                                     const Inode& inode) const {
+  const client::Node* node = open_predictor_.find_prepared_node(thread);
+  const bool is_usable = node != nullptr && node->handle == inode.handle &&
+                         inode.kernel_size.is_exactly(node->attributes.size) &&
+                         inode.kernel_permissions.is_exactly(node->attributes);
+  return is_usable ? &node->attributes : nullptr;
+}
+
+void AttributeHandler::query_file_attributes(fuse_req_t request, Thread thread,
+                                             const std::shared_ptr<Inode>& inode) {
   if (inode->open_count == 0) {
     const auto leased = services_.listed_entries.find_attributes(inode->handle);
     if (leased) {

@@ -18,6 +18,12 @@ class AttributeHandler {
   void handle_inode_lock_barrier(fuse_req_t request, fuse_ino_t node_id, const char* name);
 
  private:
+  /// From the open that the thread's latest LOOKUP has prepared. Null unless that is of `inode`,
+  /// and the kernel has their size and permissions.
+  [[nodiscard]] const client::Attributes* find_prepared_attributes(Thread thread,
+                                                                   const Inode& inode) const;
+  void query_file_attributes(fuse_req_t request, Thread thread,
+                             const std::shared_ptr<Inode>& inode);
   void release_startup_requests();
   /// For the reply `status` to a GETATTR. See LinkRemovalTable.
   void hide_link_count(fuse_req_t request, const Inode& inode, const client::Attributes& attributes,
