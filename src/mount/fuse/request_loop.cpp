@@ -123,6 +123,10 @@ void RequestLoop::run_thread() {
       if (!may_block) std::this_thread::yield();
     }
   }
+  while (offload_queue_.has_pending_task()) {
+    if (!offload_queue_.run_next_task() && !offload_queue_.run_continuations())
+      std::this_thread::yield();
+  }
   replies_.get_colocated_writer().write_late_replies(TimePoint::max());
   client_loop_.detach_thread();
   std::free(buffer.mem);
