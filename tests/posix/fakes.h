@@ -88,6 +88,10 @@ class FakeFileServer final : public FileServer {
   void watch_data(const client::File& /*file*/, client::Callback<void> callback) override {
     if (is_reachable) scheduler_.call_after(kRoundTripTime, [=] { callback({}); });
   }
+  void read_data(const client::File& /*file*/, uint64_t /*offset*/, std::span<std::byte> /*buffer*/,
+                 client::Callback<size_t> callback) override {
+    callback(0);
+  }
   void unlock_all(const client::File& /*file*/, client::LockOwner owner) override {
     unlocked_owner_ids.push_back(owner.id);
   }
@@ -156,6 +160,10 @@ class FakeKernelCache final : public KernelCache {
   }
   bool report_size(const Inode& inode) override {
     sizes[inode.node_id] = server_.sizes[inode.node_id];
+    return true;
+  }
+  bool raise_size(NodeId node_id, uint64_t size, std::byte /*last_byte*/) override {
+    sizes[node_id] = std::max(sizes[node_id], size);
     return true;
   }
   bool wait_for_inode_lock(const Inode& /*inode*/, const LockedAction& /*action*/) override {

@@ -30,6 +30,7 @@ struct PageReadHandler::PageRead {
   InterruptMonitor::Ticket ticket;
   uint64_t pending_id = 0;  ///< In the file's PendingPageReads.
   std::stop_token stop_token;
+  std::shared_ptr<void> repetition;
   int retry_count = 0;
   /// Reports of the size that returned while a truncation, fallocate or copy may have been running.
   int ignored_report_count = 0;
@@ -109,15 +110,18 @@ void PageReadHandler::confirm_short_read(const std::shared_ptr<PageRead>& read, 
     client_.call_after(kFirstRetryDelay * (1 << read->retry_count++),
                        [=, this] { start_read(read); });
   };
+  const auto cached_size = std::make_shared<std::optional<uint64_t>>();
+  const auto compare_size = [=, this] {
+    if (!*cached_size) return reply_unconfirmed_read(read, read_size);
+    **cached_size <= read->offset + read_size ? reply_read(read, read_size) : retry();
+  };
   scheduler_.submit_task(
       get_size_queue_id(read->inode->node_id, ++last_queue_serial_),
       [=, this] {
-        return services_.kernel_cache.read_cached_size(*read->inode).value_or(0) <=
-               read->offset + read_size;
+        *cached_size = services_.kernel_cache.read_cached_size(*read->inode);
+        return true;
       },
-      [=, this](bool is_confirmed) {
-        client_.call_after({}, [=, this] { is_confirmed ? reply_read(read, read_size) : retry(); });
-      });
+      [=, this](bool /*has_run*/) { client_.call_after({}, compare_size); });
 }
 
 // A local disk too can show zeros in the rest of the last page. A larger read is a readahead, which
@@ -136,6 +140,7 @@ void PageReadHandler::reply_read(const std::shared_ptr<PageRead>& read,
       if (const auto slow_read = weak_read.lock()) add_pending_read(*slow_read);
     });
     read->exclusion_delay *= 2;
+    read->repetition = read->inode->mapped_file->pending_reads.begin_repetition();
     return start_read(read);
   }
   if (!interrupts_.finish_request(read->ticket)) return;
@@ -218,7 +223,7 @@ void PageReadHandler::reply_pages(fuse_req_t request, const PageRead& read, size
   if (!inode.read_write_files.is_empty() &&
       inode.mapped_file->record_pages(read.offset, read.size, {read.buffer.get(), read_size},
                                       inode.kernel_size.get_unstable_bytes())) {
-    invalidator_.drop_pages(inode, nullptr);
+    invalidator_.drop_oldest_pages(inode, nullptr);
   }
   fuse_reply_buf(request, read.buffer.get(), read_size);
 }
