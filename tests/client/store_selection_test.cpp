@@ -36,11 +36,18 @@ TEST_F(StoreSelectionTest, OneReusedAddressSelectsNothingWhileTheOthersAreSilent
   EXPECT_EQ(selection_.select_store(), std::nullopt);
 }
 
-TEST_F(StoreSelectionTest, RootGroupsAreComparedByTheirAddresses) {
-  record_answer("c", "other", /*is_root=*/true, {"c", "x", "y"});
-  record_answer("a", "main", /*is_root=*/true, {"a", "z"});
+TEST_F(StoreSelectionTest, TwoRootGroupsSelectNothingAlsoIfOneHasMostAddresses) {
+  record_answer("c", "other", /*is_root=*/true, {"b", "c", "x"});
+  EXPECT_FALSE(selection_.is_decided());
+  record_answer("a", "main", /*is_root=*/true, {"a", "y", "z"});
   EXPECT_EQ(selection_.select_store(), std::nullopt);
-  record_answer("b", "main", /*is_root=*/true, {"a", "z"});
+}
+
+TEST_F(StoreSelectionTest, TheStoresOfOneGroupAreComparedByTheirAddresses) {
+  record_answer("c", "former", /*is_root=*/true, {"x", "y", "z"});
+  record_answer("a", "main", /*is_root=*/true, {"x", "y", "z"});
+  EXPECT_EQ(selection_.select_store(), std::nullopt);
+  record_answer("b", "main", /*is_root=*/true, {"x", "y", "z"});
   EXPECT_EQ(selection_.select_store(), "main");
 }
 

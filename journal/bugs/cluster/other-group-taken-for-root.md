@@ -15,3 +15,19 @@ agrees, and waits up to 0.4 s for each silent one. A list in which only reused a
 recognized.
 
 **Tests.** `cluster/former_root_address_in_another_group` in three variants, `StoreSelectionTest`.
+
+## Most addresses in another root group
+
+**Cause.** The majority decided between two root groups, and the client stopped asking once it had one. But two reused addresses
+look exactly like two remaining members.
+
+**Fix.** The client asks every address unless one member list covers them all, and fails if two root groups answer. A group of 0.5.0
+counts as a root group. Answers with different stores are of one group if their member lists overlap, as during a restore.
+
+**Cost.** A list with one reused address of another root group no longer connects. A silent address that no member lists delays each
+`connect` by 0.4 s.
+
+**No fix** exists if the client reaches only the other group (`--other-root --silent-root`): it gets the answers of a group that has
+replaced its third member, with which it must connect. Its configuration holds nothing but the addresses.
+
+**Tests.** The script with `--other-root`, `StoreSelectionTest.TwoRootGroupsSelectNothingAlsoIfOneHasMostAddresses`.

@@ -1,6 +1,7 @@
 #include "client/driver/store_selection.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 namespace rangefs::client {
@@ -35,13 +36,28 @@ std::map<std::string, StoreSelection::Candidate> StoreSelection::list_candidates
 
 bool StoreSelection::is_decided() const {
   return std::ranges::any_of(list_candidates(), [&](const auto& entry) {
-    const Candidate& candidate = entry.second;
-    return candidate.is_root ? 2 * candidate.address_count > configured_.size()
-                             : candidate.address_count == configured_.size();
+    return entry.second.address_count == configured_.size();
   });
 }
 
+bool StoreSelection::has_several_root_groups() const {
+  // The members of one group can have different stores for a moment, as after a restore.
+  const auto are_different_groups = [](const MemberList& first, const MemberList& second) {
+    return first.store_id != second.store_id &&
+           std::ranges::find_first_of(first.addresses, second.addresses) == first.addresses.end();
+  };
+  std::vector<MemberList> lists;
+  for (const auto& [address, answer] : answers_) {
+    if (!answer.is_root || answer.members.store_id.empty()) continue;
+    if (std::ranges::any_of(lists, std::bind_front(are_different_groups, answer.members)))
+      return true;
+    lists.push_back(answer.members);
+  }
+  return false;
+}
+
 std::optional<std::string> StoreSelection::select_store() const {
+  if (has_several_root_groups()) return std::nullopt;
   const std::map<std::string, Candidate> candidates = list_candidates();
   const auto get_candidate = [](const auto& entry) { return entry.second; };
   const auto best = std::ranges::max_element(candidates, {}, get_candidate);

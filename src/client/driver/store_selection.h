@@ -20,7 +20,8 @@ class StoreSelection {
   [[nodiscard]] bool is_decided() const;
   /// The store ID, which is empty if no member of a group has answered. A root group precedes the
   /// groups that have joined one, and then the store of the most addresses. No value after a tie,
-  /// or if the only evidence is a minority of addresses in a group that is no root group.
+  /// if two root groups answer, or if the only evidence is a minority of addresses in a group that
+  /// is no root group.
   [[nodiscard]] std::optional<std::string> select_store() const;
 
  private:
@@ -31,6 +32,7 @@ class StoreSelection {
   };
 
   [[nodiscard]] std::map<std::string, Candidate> list_candidates() const;
+  [[nodiscard]] bool has_several_root_groups() const;
 
   struct Answer {
     MemberList members;
