@@ -21,6 +21,7 @@ struct ClusterArguments {
   std::filesystem::path group_config;
   bool prints_json = false;
   bool may_reassign = false;
+  bool is_former_group_stopped = false;
   VolumeEntry volume;
   std::string mode = "1777";
 };
@@ -61,13 +62,22 @@ void add_volume_command(CLI::App& cluster, const std::shared_ptr<ClusterArgument
                               mode.find_first_not_of("01234567") == std::string::npos;
         return is_octal ? "" : "expected one to four octal digits";
       });
-  command->add_flag("--reassign", arguments->may_reassign,
-                    "After etcd has lost the volume map: allow a path that another group held");
+  CLI::Option* reassign =
+      command->add_flag("--reassign", arguments->may_reassign,
+                        "After etcd has lost the volume map: allow a path that another group held");
+  command
+      ->add_flag("--former-group-stopped", arguments->is_former_group_stopped,
+                 "Do not wait for that group, because none of its members runs")
+      ->needs(reassign);
   command->callback([arguments, command] {
+    const Reassignment reassignment = arguments->is_former_group_stopped
+                                          ? Reassignment::kFormerGroupStopped
+                                      : arguments->may_reassign ? Reassignment::kConfirmed
+                                                                : Reassignment::kRefused;
     arguments->volume.mode = std::stoul(arguments->mode, nullptr, 8);
     const VolumeEntry& requested = arguments->volume;
-    const VolumeEntry added = ClusterAdmin{arguments->group_config}.add_volume(
-        requested, kVolumeTimeout, arguments->may_reassign);
+    const VolumeEntry added =
+        ClusterAdmin{arguments->group_config}.add_volume(requested, kVolumeTimeout, reassignment);
     const auto is_ignored = [&](const char* option, uint32_t VolumeEntry::*field) {
       return command->count(option) > 0 && added.*field != requested.*field;
     };

@@ -12,6 +12,9 @@ namespace {
 
 /// A paused member accepts the connection and never answers.
 constexpr std::chrono::seconds kProbeTimeout{5};
+/// Outlasts a failover of the former group.
+constexpr std::chrono::seconds kReassignmentTimeout{10};
+constexpr std::chrono::milliseconds kPollInterval{50};
 constexpr const char* kWrongServerMessage =
     "another server answers at a member's --monitor address";
 constexpr std::array kSummedGauges = {"clients",        "locks",           "delegations",
@@ -107,16 +110,46 @@ ClusterAdmin::ClusterAdmin(const std::filesystem::path& group_config)
 
 VolumeMap ClusterAdmin::read_map() { return get_or_throw(client_.read_map()); }
 
-VolumeEntry ClusterAdmin::add_volume(const VolumeEntry& volume, Duration timeout,
-                                     bool may_reassign) {
-  const TimePoint deadline = BootClock::now() + timeout;
-  const std::string path = get_or_throw(normalize_volume_path(volume.path));
-  VolumeMap map = get_or_throw(client_.update_map([&](VolumeMap& changed) {
-    if (may_reassign && changed.lost_volumes.contains(path)) {
-      changed.lost_volumes.at(path).group = volume.group;
+VolumeMap ClusterAdmin::enter_volume(const VolumeEntry& volume, Reassignment reassignment) {
+  const TimePoint deadline = BootClock::now() + kReassignmentTimeout;
+  while (true) {
+    VolumeMap map = get_or_throw(client_.update_map([&](VolumeMap& changed) -> ClusterResult<> {
+      if (const auto lost = changed.lost_volumes.find(volume.path);
+          lost != changed.lost_volumes.end() && reassignment != Reassignment::kRefused) {
+        lost->second.reassign_volume(volume.group);
+        if (reassignment == Reassignment::kFormerGroupStopped) {
+          for (auto& [name, refuses_copy] : lost->second.former_groups) refuses_copy = true;
+        }
+      }
+      // A wrong argument must fail before a former group gives up its copy.
+      VolumeMap extended = changed;
+      if (auto added = extended.add_volume(volume); !added) return added;
+      if (!changed.list_serving_former_groups(volume.path).empty()) {
+        return changed.check_lost_volumes(volume);
+      }
+      changed = std::move(extended);
+      return {};
+    }));
+    const std::vector<std::string> former_groups = map.list_serving_former_groups(volume.path);
+    if (former_groups.empty()) return map;
+    if (BootClock::now() >= deadline) {
+      throw std::runtime_error(fmt::format(
+          "volume \"{}\" was not added, because clients may still use its copy on the groups [{}]; "
+          "repeat the command once each has a primary, newer than 0.5.0, that reaches etcd, or "
+          "stop "
+          "all their members and add --former-group-stopped",
+          volume.path, fmt::join(former_groups, ", ")));
     }
-    return changed.add_volume(volume);
-  }));
+    std::this_thread::sleep_for(kPollInterval);
+  }
+}
+
+VolumeEntry ClusterAdmin::add_volume(VolumeEntry volume, Duration timeout,
+                                     Reassignment reassignment) {
+  const TimePoint deadline = BootClock::now() + timeout;
+  volume.path = get_or_throw(normalize_volume_path(volume.path));
+  const std::string& path = volume.path;
+  VolumeMap map = enter_volume(volume, reassignment);
   while (true) {
     const VolumeEntry* entry = map.find_volume(path);
     if (entry == nullptr) {
@@ -133,7 +166,7 @@ VolumeEntry ClusterAdmin::add_volume(const VolumeEntry& volume, Duration timeout
           entry->state == VolumeState::kCreating ? "group \"" + entry->group + "\""
                                                  : "the root group"));
     }
-    std::this_thread::sleep_for(std::chrono::milliseconds{50});
+    std::this_thread::sleep_for(kPollInterval);
     map = read_map();
   }
 }

@@ -5,6 +5,13 @@
 
 namespace rangefs {
 
+/// What to do with the path of another group's lost volume.
+enum class Reassignment : uint8_t {
+  kRefused,
+  kConfirmed,           ///< Take it once that group refuses its copy.
+  kFormerGroupStopped,  ///< Take it at once. That group reads the map before it serves again.
+};
+
 /// Administration of one namespace. Calls block, and throw std::runtime_error on failure.
 class ClusterAdmin {
  public:
@@ -13,8 +20,8 @@ class ClusterAdmin {
 
   /// Adds the volume and waits until clients can use it. After `timeout` the groups still finish.
   /// Returns its entry, which has another owner and mode than `volume` if it existed with those.
-  /// `may_reassign` allows the path of another group's lost volume.
-  VolumeEntry add_volume(const VolumeEntry& volume, Duration timeout, bool may_reassign = false);
+  VolumeEntry add_volume(VolumeEntry volume, Duration timeout,
+                         Reassignment reassignment = Reassignment::kRefused);
   /// The groups with their primaries and load, the totals and the volumes. "ok" is false if a group
   /// has no primary or reports a problem.
   AdminJson describe_cluster();
@@ -25,6 +32,9 @@ class ClusterAdmin {
   VolumeMap read_map();
 
  private:
+  /// Returns the map with `volume`, whose path must be normalized.
+  VolumeMap enter_volume(const VolumeEntry& volume, Reassignment reassignment);
+
   VolumeMapClient client_;
 };
 

@@ -6,10 +6,25 @@
 #include "storage/schema/tables.h"
 
 namespace rangefs {
+namespace {
+
+constexpr LogPosition kOpenEnd = std::numeric_limits<LogPosition>::max();
+
+}  // namespace
+
+VolumeParents list_stored_parents(const LogStore& store) {
+  VolumeParents parents;
+  for (const auto& [key, row] : store.list_rows<ParentPeriodRow>()) {
+    if (row.end_position != kOpenEnd) continue;
+    for (const std::string& path : store.list_paths(row.directory_id)) {
+      parents.emplace(split_volume_path(path), row.security);
+    }
+  }
+  return parents;
+}
 
 std::vector<ParentPeriod> update_parent_history(LogStore& store, const VolumeParents& parents,
                                                 bool is_complete) {
-  constexpr LogPosition kOpenEnd = std::numeric_limits<LogPosition>::max();
   Authorizer::ParentTable new_parents;
   for (const auto& [names, security] : parents) {
     const auto directory = lookup_volume_path(store, fmt::format("{}", fmt::join(names, "/")));

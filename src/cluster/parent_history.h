@@ -13,4 +13,7 @@ namespace rangefs {
 std::vector<ParentPeriod> update_parent_history(LogStore& store, const VolumeParents& parents,
                                                 bool is_complete);
 
+/// The parents of the open periods: those that this group has applied last.
+VolumeParents list_stored_parents(const LogStore& store);
+
 }  // namespace rangefs

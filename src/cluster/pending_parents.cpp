@@ -33,6 +33,20 @@ std::vector<uint64_t> remove_oversized_parents(VolumeMap& map) {
   return ids;
 }
 
+void update_parents_version(VolumeMap& map, const VolumeMap& previous, uint64_t time_microseconds) {
+  if (map.parents_version == 0 || map.parents_version < map.min_parents_version ||
+      map.parents != previous.parents ||
+      !std::ranges::equal(map.pending_parents, previous.pending_parents, {}, &PendingParent::id,
+                          &PendingParent::id)) {
+    map.parents_version =
+        std::max({map.parents_version + 1, map.min_parents_version + 1, time_microseconds});
+  }
+}
+
+bool has_outdated_parents(const VolumeMap& map, uint64_t applied_version) {
+  return map.parents_version != 0 && map.parents_version < applied_version;
+}
+
 void confirm_pending_parents(VolumeMap& map, const VolumeMap& applied_map,
                              const std::string& group) {
   for (PendingParent& parent : map.pending_parents) {

@@ -13,6 +13,13 @@ namespace rangefs {
 std::vector<PendingParent> replace_pending_parents(
     VolumeMap& map, const std::vector<ParentRestriction>& restrictions);
 
+/// For the root group, after it has updated the parents of `map`, which was `previous` before.
+/// `time_microseconds` keeps the versions from before and after a restore of etcd apart.
+void update_parents_version(VolumeMap& map, const VolumeMap& previous, uint64_t time_microseconds);
+
+/// Whether `map` has older parents than those of `applied_version`.
+bool has_outdated_parents(const VolumeMap& map, uint64_t applied_version);
+
 /// For another group's primary, which enforces `applied_map`.
 void confirm_pending_parents(VolumeMap& map, const VolumeMap& applied_map,
                              const std::string& group);

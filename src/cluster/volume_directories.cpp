@@ -191,19 +191,23 @@ std::map<std::string, FileSecurity> list_private_parents(const Store& store, con
 }
 
 AbandonedVolumes find_abandoned_volumes(const Store& store, const VolumeMap& map,
+                                        const std::map<std::string, std::string>& lost_groups,
                                         const std::string& group) {
   AbandonedVolumes abandoned;
   std::vector<uint32_t> local_ids;
+  const auto add_volume = [&](const std::string& path, const std::string& owner) {
+    const auto root = lookup_volume_path(store, path);
+    if (!root || root->volume_id == 0) return;
+    if (owner == group) return local_ids.push_back(root->volume_id);
+    abandoned.root_ids.insert(root->file_id);
+    abandoned.volume_ids.insert(root->volume_id);
+  };
   for (const VolumeEntry& volume : map.volumes) {
-    const auto root = lookup_volume_path(store, volume.path);
-    if (!root || root->volume_id == 0) continue;
-    if (volume.group == group) {
-      local_ids.push_back(root->volume_id);
-    } else if (volume.state >= VolumeState::kLinking) {
-      abandoned.root_ids.insert(root->file_id);
-      abandoned.volume_ids.insert(root->volume_id);
+    if (volume.group == group || volume.state >= VolumeState::kLinking) {
+      add_volume(volume.path, volume.group);
     }
   }
+  for (const auto& [path, owner] : lost_groups) add_volume(path, owner);
   // IDs were assigned again after the loss of the map.
   for (const uint32_t volume_id : local_ids) abandoned.volume_ids.erase(volume_id);
   return abandoned;

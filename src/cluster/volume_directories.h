@@ -26,8 +26,10 @@ ClusterResult<> restore_referral(Store& store, const VolumeEntry& volume);
 /// The value for `map.parents`. `store` is the root group's.
 std::map<std::string, FileSecurity> list_private_parents(const Store& store, const VolumeMap& map);
 
-/// `store` is that of `group`, which is not the root group.
+/// `store` is that of `group`, which is not the root group. `lost_groups` has, by path, the groups
+/// of the volumes that the store knows and that are not active in `map`.
 AbandonedVolumes find_abandoned_volumes(const Store& store, const VolumeMap& map,
+                                        const std::map<std::string, std::string>& lost_groups,
                                         const std::string& group);
 
 /// The referrals that `root_group` serves.

@@ -35,9 +35,10 @@ static void from_json(const nlohmann::json& json, FileSecurity& security) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PendingParent, id, path, security, confirmed_groups)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LostVolume, group, has_parents)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LostVolume, group, has_parents, former_groups)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeMap, last_volume_id, groups, volumes, parents,
-                                   pending_parents, lost_volumes)
+                                   pending_parents, parents_version, min_parents_version,
+                                   lost_volumes)
 
 namespace {
 
@@ -75,6 +76,11 @@ std::string format_volume_state(VolumeState state) {
   return nlohmann::json(state).get<std::string>();
 }
 
+void LostVolume::reassign_volume(const std::string& new_group) {
+  former_groups.try_emplace(std::exchange(group, new_group), false);
+  former_groups.erase(new_group);
+}
+
 const VolumeEntry* VolumeMap::find_volume(const std::string& path) const {
   const auto volume = std::find_if(volumes.begin(), volumes.end(),
                                    [&](const VolumeEntry& entry) { return entry.path == path; });
@@ -109,6 +115,16 @@ ClusterResult<> VolumeMap::check_lost_volumes(const VolumeEntry& volume) const {
     }
   }
   return {};
+}
+
+std::vector<std::string> VolumeMap::list_serving_former_groups(const std::string& path) const {
+  std::vector<std::string> names;
+  if (const auto lost = lost_volumes.find(path); lost != lost_volumes.end()) {
+    for (const auto& [name, refuses_copy] : lost->second.former_groups) {
+      if (!refuses_copy) names.push_back(name);
+    }
+  }
+  return names;
 }
 
 ClusterResult<> VolumeMap::add_volume(VolumeEntry volume) {
@@ -194,6 +210,8 @@ ClusterResult<VolumeMap> VolumeMapClient::decode_map(const EtcdClient::Entry& en
     json.emplace("parents", nlohmann::json::object());         // Absent before version 0.4.0.
     json.emplace("pending_parents", nlohmann::json::array());  // Absent before version 0.5.0.
     json.emplace("lost_volumes", nlohmann::json::object());    // Likewise.
+    json.emplace("parents_version", 0);                        // Absent up to version 0.5.0.
+    json.emplace("min_parents_version", 0);                    // Likewise.
     if (json.at("version") == VolumeMap::kFormatVersion) return json.get<VolumeMap>();
     return tl::make_unexpected(
         fmt::format("etcd key {} has format version {}; this program reads version {}", key_,

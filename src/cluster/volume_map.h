@@ -66,7 +66,11 @@ struct PendingParent {
 struct LostVolume {
   std::string group;
   bool has_parents = false;  ///< `VolumeMap::parents` covers it.
+  /// By name: the groups from which it is being reassigned, and whether each refuses its copy.
+  std::map<std::string, bool> former_groups;
   bool operator==(const LostVolume&) const = default;
+
+  void reassign_volume(const std::string& new_group);
 };
 
 struct VolumeMap {
@@ -79,6 +83,11 @@ struct VolumeMap {
   /// By path: the root group's directories above a volume that not everyone may search and list.
   std::map<std::string, FileSecurity> parents;
   std::vector<PendingParent> pending_parents;
+  /// Grows with each change of those two, so that a group recognizes the map of a restored etcd.
+  /// 0 after a write by release 0.5.0.
+  uint64_t parents_version = 0;
+  /// From a group that has applied this version. The root group then publishes a higher one.
+  uint64_t min_parents_version = 0;
   std::map<std::string, LostVolume> lost_volumes;  ///< By path.
   bool operator==(const VolumeMap&) const = default;
 
@@ -89,6 +98,8 @@ struct VolumeMap {
   [[nodiscard]] bool has_room() const;
   /// Fails if `volume` would hide the files of a lost volume.
   [[nodiscard]] ClusterResult<> check_lost_volumes(const VolumeEntry& volume) const;
+  /// The former groups of the lost volume at `path` whose clients may still use their copy.
+  [[nodiscard]] std::vector<std::string> list_serving_former_groups(const std::string& path) const;
   /// Normalizes `volume.path` and assigns the ID. Does nothing if the same group already has that
   /// volume without an `error`. Fails if the group is unknown, or if the path is inside or above
   /// another volume.

@@ -1,5 +1,6 @@
 #include "cluster/volume_service.h"
 
+#include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
 #include "cluster/parent_history.h"
@@ -129,12 +130,32 @@ ClusterResult<> VolumeService::update_entries(VolumeMap& map) {
     advance_volume(map, volume);
     if (volume.state == VolumeState::kActive) map.lost_volumes.erase(volume.path);
   }
-  if (is_root_group()) {
-    update_parents(map);
-  } else if (map_) {
-    confirm_pending_parents(map, *map_, options_.group.name);
-  }
+  if (is_root_group()) update_parents(map);
+  confirm_applied_map(map);
   return {};
+}
+
+uint64_t VolumeService::get_applied_parents_version() const {
+  return store_->find_row<ParentsVersionRow>({}).value_or(ParentsVersionRow{}).version;
+}
+
+void VolumeService::confirm_applied_map(VolumeMap& map) {
+  const std::string& group = options_.group.name;
+  const uint64_t applied_version = get_applied_parents_version();
+  if (has_outdated_parents(map, applied_version)) {
+    map.min_parents_version = std::max(map.min_parents_version, applied_version);
+  }
+  if (!map_ || !is_map_current_ || store_->get_durable_position() < creation_position_) return;
+  if (!is_root_group() && !has_outdated_parents(*map_, applied_version)) {
+    confirm_pending_parents(map, *map_, group);
+  }
+  if (BootClock::now() < visibility_time_) return;
+  for (auto& [path, lost] : map.lost_volumes) {
+    if (lost.former_groups.contains(group) &&
+        std::ranges::count(map_->list_serving_former_groups(path), group) > 0) {
+      lost.former_groups[group] = true;
+    }
+  }
 }
 
 std::map<std::string, std::string> VolumeService::find_lost_volumes(const VolumeMap& map) {
@@ -148,6 +169,7 @@ std::map<std::string, std::string> VolumeService::find_lost_volumes(const Volume
 
 void VolumeService::update_parents(VolumeMap& map) {
   const std::string& root_group = options_.group.name;
+  const VolumeMap previous{.parents = map.parents, .pending_parents = map.pending_parents};
   // Before the store is read, so that a change that is made in between is in one of the two.
   const auto removed_parents = replace_pending_parents(map, server_->list_parent_restrictions());
   map.parents = list_private_parents(*store_, map);
@@ -156,6 +178,7 @@ void VolumeService::update_parents(VolumeMap& map) {
     spdlog::warn("an ACL above a volume was refused, because the volume map is too large for etcd");
     server_->refuse_parent_restriction(id);
   }
+  update_parents_version(map, previous, absl::ToUnixMicros(absl::Now()));
   for (const PendingParent& parent : map.pending_parents) {
     if (!parent.confirmed_groups.empty() &&
         list_unconfirmed_groups(map, parent, root_group).empty()) {
@@ -268,6 +291,19 @@ void VolumeService::publish_map(VolumeMap map, uint64_t attachment_count) {
   apply_map();
 }
 
+VolumeParents VolumeService::store_parents(bool are_complete) {
+  const uint64_t applied_version = get_applied_parents_version();
+  const bool is_outdated = has_outdated_parents(*map_, applied_version);
+  VolumeParents parents = is_outdated ? list_stored_parents(*store_) : list_enforced_parents(*map_);
+  server_->set_parent_history(update_parent_history(*store_, parents, are_complete));
+  // After the parents, so that a store with this version has them.
+  if (map_->parents_version > applied_version) {
+    creation_position_ =
+        store_->put_row({}, ParentsVersionRow{map_->parents_version}, /*starts_sync=*/true);
+  }
+  return parents;
+}
+
 void VolumeService::apply_map() {
   if (server_ == nullptr || !map_) return;
   std::vector<std::vector<std::string>> local_paths;
@@ -281,7 +317,8 @@ void VolumeService::apply_map() {
   std::vector<std::vector<std::string>> lost_remote_paths;
   std::set<std::string> withheld_paths = list_withheld_paths(*map_, options_.group.name);
   bool are_parents_complete = true;
-  for (const auto& [path, group] : find_lost_volumes(*map_)) {
+  const std::map<std::string, std::string> lost_groups = find_lost_volumes(*map_);
+  for (const auto& [path, group] : lost_groups) {
     if (group == options_.group.name) {
       local_paths.push_back(split_volume_path(path));
       const auto lost = map_->lost_volumes.find(path);
@@ -300,14 +337,15 @@ void VolumeService::apply_map() {
     // A path is withheld before its parents are dropped, and until they are set.
     withheld_paths_.insert(withheld_paths.begin(), withheld_paths.end());
     server_->set_withheld_paths(std::exchange(withheld_paths_, withheld_paths));
-    std::optional<VolumeParents> parents;
-    if (is_map_current_) {
-      parents = list_enforced_parents(*map_);
-      server_->set_parent_history(update_parent_history(*store_, *parents, are_parents_complete));
-    }
-    server_->set_volume_parents(parents);
+    server_->set_volume_parents(is_map_current_ ? std::optional{store_parents(are_parents_complete)}
+                                                : std::nullopt);
     server_->set_withheld_paths(std::move(withheld_paths));
-    server_->set_abandoned_volumes(find_abandoned_volumes(*store_, *map_, options_.group.name));
+    const AbandonedVolumes abandoned =
+        find_abandoned_volumes(*store_, *map_, lost_groups, options_.group.name);
+    server_->set_abandoned_volumes(abandoned);
+    if (std::exchange(abandoned_root_ids_, abandoned.root_ids) != abandoned.root_ids) {
+      record_directory_change();
+    }
   }
   server_->set_holds_namespace_root(is_root_group());
   is_map_applied_ = true;

@@ -58,6 +58,11 @@ class VolumeService {
   void check_active_volume(VolumeEntry& volume);
   void record_directory_change();
   void update_parents(VolumeMap& map);
+  /// Tells the root group and `add-volume` what this group enforces, once a failover would keep it.
+  void confirm_applied_map(VolumeMap& map);
+  [[nodiscard]] uint64_t get_applied_parents_version() const;
+  /// Stores the parents to enforce, and returns them.
+  VolumeParents store_parents(bool are_complete);
   /// `attachment_count` is from before `map` was read.
   void publish_map(VolumeMap map, uint64_t attachment_count);
   void apply_map();
@@ -77,6 +82,7 @@ class VolumeService {
   TimePoint visibility_time_;  // From then on, every client sees the directories created so far.
   std::optional<VolumeMap> map_;
   std::set<std::string> withheld_paths_;  ///< By the latest `apply_map`.
+  std::set<FileId> abandoned_root_ids_;   ///< Likewise.
   uint64_t attachment_count_ = 0;
   /// `map_` was read after the server was attached, so it has all that an earlier primary
   /// confirmed.

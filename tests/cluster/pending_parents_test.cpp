@@ -43,5 +43,23 @@ TEST(PendingParentsTest, AConfirmationDoesNotCountForALaterRequest) {
   EXPECT_THAT(map.pending_parents[0].confirmed_groups, IsEmpty());
 }
 
+TEST(PendingParentsTest, TheVersionGrowsOnlyWithAChangeOfTheEnforcedParents) {
+  VolumeMap map{.pending_parents = {{1, "/clients", {0700}}}, .parents_version = 5};
+  const VolumeMap previous = map;
+  map.pending_parents[0].confirmed_groups = {"east"};
+  update_parents_version(map, previous, /*time_microseconds=*/100);
+  EXPECT_EQ(map.parents_version, 5);
+  map.pending_parents.clear();
+  update_parents_version(map, previous, /*time_microseconds=*/100);
+  EXPECT_EQ(map.parents_version, 100);
+}
+
+TEST(PendingParentsTest, TheVersionPassesThatOfAGroupAlsoIfTheClockIsBehind) {
+  VolumeMap map{.parents_version = 5, .min_parents_version = 200};
+  EXPECT_TRUE(has_outdated_parents(map, 200));
+  update_parents_version(map, VolumeMap{map}, /*time_microseconds=*/100);
+  EXPECT_FALSE(has_outdated_parents(map, 200));
+}
+
 }  // namespace
 }  // namespace rangefs

@@ -1,12 +1,21 @@
-# A restored etcd brings back the earlier permissions above a volume (open)
+# A restored etcd brought back the earlier permissions above a volume
 
 **Found by** a model that read the volume map's update, and reproduced by another (77.1).
 
 **Symptom.** A direct client of the volume's group read a file below a directory of mode 0700: for all of the 10 s observed while the root group's
 primary could not reach etcd (3 of 3 runs), and for about 0.5 s otherwise (2 of 3).
 
-**Likely cause.** The group accepts whatever `parents` the map has, also when they are older than those that it has applied.
+**Cause.** The group accepted whatever `parents` the map had, also when they were older than those that it had applied.
 
-**State.** No fix has been tried. The parents need a version that survives the restore, which the root group's log position could supply.
+**Fix.** The root group gives the parents a version, and each other group stores the highest that it has applied, before it confirms a
+restriction. Under a map with a lower one it enforces the parents that its store has for its snapshots, and asks for a higher version
+through `min_parents_version`. The version is at least the time in microseconds, so that two histories of etcd do not share numbers.
+A clock that is behind only causes that request.
 
-**Test.** `cluster/restored_etcd_returns_parent_permissions`, an expected failure.
+**Rejected.** The root group's log position as the version: a restore of that group can lower it. Withholding the volumes, as after the loss
+of the map: every client's opens would wait while the root group cannot reach etcd.
+
+**Cost.** One row, and one sync of each group for each change above a volume. A map that release 0.5.0 has written has no version and is
+accepted as before; otherwise a root group of that release could never change a permission again.
+
+**Tests.** `cluster/restored_etcd_returns_parent_permissions`, also with `--unforced` and `--failover`; `PendingParentsTest`.

@@ -392,6 +392,13 @@ struct ParentPeriodRow {
   StoredSecurity security;
 };
 
+/// The highest `VolumeMap::parents_version` that this group has applied. There is one row.
+struct ParentsVersionRow {
+  static constexpr MetadataTable kTable{106};
+
+  uint64_t version = 0;
+};
+
 /// See cluster/stored_rules.h. The key is the publication's time.
 struct UnsharedRulesRow {
   static constexpr MetadataTable kTable{105};
@@ -442,6 +449,6 @@ using RecordRows =
                VisitorRow, ReservedFileRow, SparseFileRow, AllocationChunkRow, UncountedFilesRow,
                TreeQuotaRow, UserQuotaRow, SnapshotScheduleRow, WildcardRow, CoveredFileRow,
                DeletionPathRow, DeletedFileRow, UndelegatedFileRow, LeasedDirectoriesRow,
-               SnapshotRetentionRow, RetentionClockRow, PeerVolumeRow>;
+               SnapshotRetentionRow, RetentionClockRow, PeerVolumeRow, ParentsVersionRow>;
 
 }  // namespace rangefs

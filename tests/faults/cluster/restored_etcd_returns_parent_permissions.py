@@ -6,6 +6,7 @@ volume /private/east. etcd is then restored. East takes the older permissions fr
 user reads a file that was created after the chmod.
 
 To force the order, the root group's packets to etcd are dropped. With --unforced they are not.
+With --failover east changes its primary after the restore. In the end, a chmod must still arrive.
 With --control etcd restarts with its current data.
 """
 
@@ -13,7 +14,7 @@ import shutil
 import sys
 import time
 
-from cluster_harness import IS_CONTROL, drop_packets, run_scenario, wait_until
+from cluster_harness import IS_CONTROL, drop_packets, restore_packets, run_scenario, wait_until
 from common import poll_until
 
 
@@ -47,11 +48,22 @@ def check_access(cluster):
         members = cluster.root.members
         drop_packets(*(f"meta skgid {member.process_gid} tcp dport 2379" for member in members))
     cluster.start_etcd()
+    if "--failover" in sys.argv:
+        east = cluster.groups["east"]
+        primary = east.wait_for_primary()
+        east.move_primary(next(member for member in east.members if member is not primary))
     actual = "served" if poll_until(is_served, 10) else "refused"
     start_time = time.monotonic()
     if actual == "served":
         poll_until(lambda: not is_served(), 10)
         print(f"served for at least {time.monotonic() - start_time:.1f} s")
+    if "--unforced" not in sys.argv:
+        restore_packets()
+    owner.run_source(f"os.chmod('{mount_point}/private', 0o755)")
+    wait_until(is_served)
+    owner.run_source(f"os.chmod('{mount_point}/private', 0o700)")
+    if is_served():
+        actual = "served after a later chmod"
     return actual == "refused", "the user is refused", f"the user is {actual}"
 
 
