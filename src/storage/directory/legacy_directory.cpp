@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include "storage/directory/legacy_table.h"
@@ -38,6 +39,10 @@ IoResult<> LegacyDirectory::check_migration_space(uint64_t available_bytes) {
 }
 
 IoResult<> LegacyDirectory::remove_table() {
+  // Without the marker, as on a full disk, some unneeded files may remain.
+  if (UniqueFd{open((data_path_ / kMarkerName).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)}) {
+    RANGEFS_RETURN_IF_ERROR(sync_path(data_path_));
+  }
   if (unlink(table_path_.c_str()) != 0 && errno != ENOENT) {
     return make_system_error(errno, "delete", table_path_.native());
   }
@@ -50,6 +55,7 @@ IoResult<> LegacyDirectory::scan_rows(StoreView::RowVisitor visitor) {
 
 IoResult<std::vector<FileId>> LegacyDirectory::list_data_files() {
   std::vector<FileId> file_ids;
+  if (!has_table() && access((data_path_ / kMarkerName).c_str(), F_OK) != 0) return file_ids;
   std::error_code error;
   for (std::filesystem::directory_iterator entry{data_path_, error}, end; !error && entry != end;
        entry.increment(error)) {
@@ -120,7 +126,13 @@ IoResult<> LegacyDirectory::remove_directory() {
     const std::lock_guard lock{mutex_};
     open_files_ = {};
   }
+  unlink((data_path_ / kMarkerName).c_str());
   if (rmdir(data_path_.c_str()) == 0 || errno == ENOENT) return {};
+  if (errno == ENOTEMPTY) {
+    spdlog::warn("the store needs nothing in {}; move or delete that directory",
+                 data_path_.native());
+    return {};
+  }
   return make_system_error(errno, "delete", data_path_.native());
 }
 

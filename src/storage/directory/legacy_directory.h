@@ -11,6 +11,9 @@ class LegacyDirectory final : public LegacyFiles {
  public:
   static constexpr const char* kTableName = "metadata.mdb";
   static constexpr const char* kDataName = "data";
+  /// In `data`, from the removal of the table to the end of the migration. Without either, the
+  /// files there may be a user's, so `list_data_files` lists none.
+  static constexpr const char* kMarkerName = "migrating";
 
   explicit LegacyDirectory(const std::filesystem::path& path)
       : table_path_(path / kTableName), data_path_(path / kDataName) {}
