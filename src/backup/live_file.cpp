@@ -13,6 +13,23 @@ namespace {
 
 enum class CopyMode : uint8_t { kCompare, kWrite };
 
+/// Comparing this much costs less than the read and the stable write of a separate range.
+constexpr uint64_t kMaxComparedGapSize = 64 << 10;
+
+/// `ranges` must ascend.
+std::vector<DataExtent> merge_nearby_ranges(const std::vector<DataExtent>& ranges) {
+  std::vector<DataExtent> merged;
+  for (const DataExtent& range : ranges) {
+    if (!merged.empty() &&
+        range.offset <= merged.back().offset + merged.back().length + kMaxComparedGapSize) {
+      merged.back().length = range.offset + range.length - merged.back().offset;
+    } else {
+      merged.push_back(range);
+    }
+  }
+  return merged;
+}
+
 class DifferenceCopier {
  public:
   DifferenceCopier(const StoreView& source, FileId file_id, const client::File& target,
@@ -40,7 +57,8 @@ class DifferenceCopier {
     }
     const uint64_t tail_offset = changes ? target_size_ / kBlockSize * kBlockSize : 0;
     const bool has_tail = !changes || target_size_ < size;
-    for (const DataExtent& range : changes.value_or(std::vector<DataExtent>{})) {
+    for (const DataExtent& range :
+         merge_nearby_ranges(changes.value_or(std::vector<DataExtent>{}))) {
       RANGEFS_RETURN_IF_ERROR(copy_range(
           range.offset, std::min(range.offset + range.length, has_tail ? tail_offset : size)));
     }
