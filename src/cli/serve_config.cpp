@@ -4,6 +4,7 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <toml++/toml.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <map>
@@ -46,6 +47,27 @@ fs::path resolve_parent_components(const fs::path& path) {
     if (component != ".") resolved_path /= component;
   }
   return resolved_path;
+}
+
+/// Whether the lookup of `path`, with the targets of its symbolic links, enters `mountpoint`, which
+/// is canonical. Looks up nothing there, because its mount may be waiting for this server.
+bool leads_through(const fs::path& path, const fs::path& mountpoint, int link_count = 0) {
+  constexpr int kMaxLinkCount = 40;
+  fs::path directory;
+  for (const fs::path& component : path) {
+    const auto canonical = mount::resolve_mountpoint(directory);
+    if (canonical == mountpoint) return true;
+    if (!canonical && !directory.empty()) return false;
+    directory /= component;
+    // Unlike `fs::read_symlink`, this does not ask a mount for the attributes of its root.
+    std::array<char, PATH_MAX> target{};
+    if (link_count < kMaxLinkCount &&
+        readlink(directory.c_str(), target.data(), target.size() - 1) > 0 &&
+        leads_through(canonical.value_or("") / target.data(), mountpoint, link_count + 1)) {
+      return true;
+    }
+  }
+  return mount::resolve_mountpoint(directory) == mountpoint;
 }
 
 std::string get_option_name(std::string_view key) {
@@ -204,6 +226,12 @@ class ConfigLoader {
     if (!settings_.mount.empty()) {
       config.mountpoint = resolve_parent_components(fs::absolute(settings_.mount));
       config.data_directory = resolve_parent_components(config.data_directory);
+      if (const auto mountpoint = mount::resolve_mountpoint(config.mountpoint);
+          mountpoint && leads_through(config.data_directory, *mountpoint)) {
+        reject("data_dir", fmt::format("\"{}\" leads through mount={}, which would wait for "
+                                       "itself; use a path that does not",
+                                       config.data_directory.native(), mountpoint->native()));
+      }
     }
     config.mount_allows_shared_mappings = settings_.mount_shared_mappings;
     if (!settings_.monitor.empty()) {

@@ -10,4 +10,7 @@
 
 **Test:** `mount/data-directory-relative-to-mountpoint`.
 
-**Cost:** None. A symbolic link whose own target leads through the mountpoint is not rewritten.
+**Symbolic links:** A link's own target can lead through the mountpoint too, and the data directory can be below it. `serve` now follows the links by hand,
+stops at the mountpoint, and refuses such a `data_dir` before it mounts. The test's `--link` shows it.
+
+**Cost:** None.
