@@ -38,8 +38,10 @@ void DelegationRequest::retry_or_lose_file(nfs::Status status) {
     may_have_executed = true;
     return core_.session.submit(shared_from_this());
   }
-  if (is_transient(status) ||
-      (status == nfs::Status::kNoSpc && retry_count < kMaxTransferRetryCount)) {
+  // A rangefs server leaves the delegation, and so its locks, with this client meanwhile.
+  const bool may_await_space =
+      core_.session.has_extensions() || retry_count < kMaxTransferRetryCount;
+  if (is_transient(status) || (status == nfs::Status::kNoSpc && may_await_space)) {
     return core_.session.retry_later(shared_from_this());
   }
   core_.lose_file(*file_, status);

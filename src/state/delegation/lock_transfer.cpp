@@ -49,9 +49,12 @@ NfsResult<std::vector<nfs::Stateid>> transfer_locks(ServerState& server, FileSta
   size_t part_count = 0;
   for (const auto& [owner, locks] : owners) {
     if (owner.size() > nfs::kMaxOwnerSize) return Failure{Status::kBadXdr};
-    RANGEFS_RETURN_IF_ERROR(check_stateid_limit(server, client, !extents.empty()));
-    const LockState& lock_state =
-        update_lock_state(file, holder, open, owner, find_owner_id(file, client, owner));
+    const OwnerId owner_id = find_owner_id(file, client, owner);
+    // A repeated transfer needs no stateid, and may arrive after the delegation has ended.
+    if (!open.lock_serials.contains(owner_id)) {
+      RANGEFS_RETURN_IF_ERROR(check_stateid_limit(server, client, !extents.empty()));
+    }
+    const LockState& lock_state = update_lock_state(file, holder, open, owner, owner_id);
     for (const auto& [range, is_exclusive] : locks) {
       if (is_exclusive) RANGEFS_RETURN_IF_ERROR(check_open_mode(open, is_exclusive));
       RANGEFS_RETURN_IF_ERROR(
