@@ -1,5 +1,6 @@
 #include "admin/admin_service.h"
 
+#include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
 #include <atomic>
@@ -35,6 +36,13 @@ const char* get_reason_name(RevocationReason reason) {
   return "unknown";
 }
 
+AdminJson describe_revocation(const Revocation& revocation) {
+  return append_client_columns({{"reason", get_reason_name(revocation.reason)},
+                                {"locks", revocation.lock_count},
+                                {"delegations", revocation.delegation_count}},
+                               revocation.client);
+}
+
 }  // namespace
 
 class AdminService::Implementation : public ServerObserver {
@@ -56,13 +64,13 @@ class AdminService::Implementation : public ServerObserver {
 
   void record_wait(WaitKind kind, Duration wait) override { waits.record_wait(kind, wait); }
 
+  std::string format_revocation(const Revocation& revocation) override {
+    return format_audit_line(absl::Now(), "revocation", describe_revocation(revocation));
+  }
+
   void record_revocation(const Revocation& revocation) override {
-    audit_log.append_event("revocation",
-                           append_client_columns({{"reason", get_reason_name(revocation.reason)},
-                                                  {"locks", revocation.lock_count},
-                                                  {"delegations", revocation.delegation_count}},
-                                                 revocation.client),
-                           revocation.file_ids);
+    if (revocation.record) return audit_log.append_record(*revocation.record, revocation.file_ids);
+    audit_log.append_event("revocation", describe_revocation(revocation), revocation.file_ids);
   }
 
   void record_refused_reclaim(const RefusedReclaim& refusal) override {
@@ -130,6 +138,17 @@ class AdminService::Implementation : public ServerObserver {
     listener.start_serving();
   }
 
+  /// The store has the event before any change that the command makes there.
+  void record_command_event(const char* name, const AdminJson& details) {
+    const auto attached = slot.get_server();
+    auto record =
+        attached && attached->is_serving()
+            ? attached->server.put_audit_line(format_audit_line(absl::Now(), name, details))
+            : std::nullopt;
+    if (record) return audit_log.append_record(std::move(*record));
+    audit_log.append_event(name, details);
+  }
+
   AdminResult run_command(const std::string& name, const AdminRequest& request,
                           AdminAccess granted_access) {
     const auto commands = copy_registered(&Registry::commands);
@@ -145,10 +164,10 @@ class AdminService::Implementation : public ServerObserver {
           name));
     }
     if (access == AdminAccess::kInternal) return run_handler(handler, request);
-    audit_log.append_event("command", {{"command", name}, {"arguments", request.arguments}});
+    record_command_event("command", {{"command", name}, {"arguments", request.arguments}});
     auto result = run_handler(handler, request);
     if (!result) {
-      audit_log.append_event("command_failed", {{"command", name}, {"error", result.error()}});
+      record_command_event("command_failed", {{"command", name}, {"error", result.error()}});
     }
     return result;
   }

@@ -19,6 +19,8 @@ namespace rangefs {
 namespace {
 
 constexpr int kAuditFormatVersion = 1;
+/// Starts the last member of a line. No JSON string can contain it.
+constexpr std::string_view kFilesPrefix = R"(,"files":)";
 constexpr std::chrono::seconds kSyncInterval{1};
 /// For the other events among and after the recovered records. Past this, a record may be repeated.
 constexpr size_t kRecoveryMarginSize = size_t{4} << 20;
@@ -42,6 +44,11 @@ std::string rewrite_tail(const std::filesystem::path& path, size_t max_size) {
     return {};
   }
   return tail;
+}
+
+/// The members of a line that its AuditEventRow has too.
+std::string_view get_stored_part(std::string_view line) {
+  return line.substr(0, std::min(line.find(kFilesPrefix), line.rfind('}')));
 }
 
 void remove_partial_line(const std::filesystem::path& path) {
@@ -127,16 +134,21 @@ void AuditLog::append_frequent_event(const char* name, std::function<AdminJson()
   queue_entry(Event{absl::Now(), name, std::move(describe)});
 }
 
-void AuditLog::append_record(AuditRecord record) { queue_entry(std::move(record)); }
+void AuditLog::append_record(AuditRecord record, std::vector<FileId> file_ids) {
+  queue_entry(Record{std::move(record), std::move(file_ids)});
+}
 
 void AuditLog::recover_records(std::vector<AuditRecord> records) {
   wait_until_written();
   size_t size = kRecoveryMarginSize;
   for (const AuditRecord& record : records) size += record.line.size();
   const std::string tail = records.empty() ? "" : rewrite_tail(path_, size);
-  const absl::flat_hash_set<absl::string_view> lines = absl::StrSplit(tail, '\n');
+  absl::flat_hash_set<std::string_view> stored_parts;
+  for (const absl::string_view line : absl::StrSplit(tail, '\n')) {
+    stored_parts.insert(get_stored_part({line.data(), line.size()}));
+  }
   for (AuditRecord& record : records) {
-    if (lines.contains({record.line.data(), record.line.size() - 1})) record.line.clear();
+    if (stored_parts.contains(get_stored_part(record.line))) record.line.clear();
     append_record(std::move(record));
   }
   wait_until_written();
@@ -193,7 +205,7 @@ void AuditLog::append_batch(const std::vector<Entry>& entries, UnsyncedFile& uns
   for (const Entry& entry : entries) {
     text += format_entry(entry);
     // A new server instance has recovered its row.
-    const auto* record = std::get_if<AuditRecord>(&entry);
+    const auto* record = std::get_if<Record>(&entry);
     if (const auto line = unwritten_lines_.extract(record != nullptr ? record->id : 0)) {
       unwritten_size_ -= line.mapped().size();
     }
@@ -229,7 +241,7 @@ void AuditLog::append_batch(const std::vector<Entry>& entries, UnsyncedFile& uns
   }
   if (unwritten_lines_.empty()) is_out_of_space_ = awaits_pool_ = false;
   for (const Entry& entry : entries) {
-    if (const auto* record = std::get_if<AuditRecord>(&entry)) {
+    if (const auto* record = std::get_if<Record>(&entry)) {
       unsynced.record_ids.push_back(record->id);
     }
   }
@@ -241,7 +253,7 @@ void AuditLog::retain_records(const std::vector<Entry>& entries, std::error_code
   const bool lacks_space =
       !awaits_pool && (error == kStoreNeedsSpace || error == std::errc::no_space_on_device);
   for (const Entry& entry : entries) {
-    const auto* record = std::get_if<AuditRecord>(&entry);
+    const auto* record = std::get_if<Record>(&entry);
     if (record == nullptr) continue;
     if (lacks_space && unwritten_size_ >= kMaxUnwrittenSize) {
       synced_record_ids_.push_back(record->id);
@@ -267,15 +279,21 @@ void AuditLog::sync_file(const UnsyncedFile& unsynced) {
 }
 
 std::string AuditLog::format_entry(const Entry& entry) const {
-  if (const auto* record = std::get_if<AuditRecord>(&entry)) return record->line;
-  const auto& event = std::get<Event>(entry);
-  AdminJson details = event.describe();
-  const auto attached = event.file_ids.empty() ? nullptr : slot_.get_server();
-  for (const FileId file_id : event.file_ids) {
-    details["files"].push_back(attached ? find_path(attached->store, file_id)
-                                        : fmt::format("(file {})", file_id));
+  const auto append_paths = [this](std::string line, const std::vector<FileId>& file_ids) {
+    if (file_ids.empty()) return line;
+    const auto attached = slot_.get_server();
+    AdminJson paths;
+    for (const FileId file_id : file_ids) {
+      paths.push_back(attached ? find_path(attached->store, file_id)
+                               : fmt::format("(file {})", file_id));
+    }
+    return line.insert(line.rfind('}'), std::string{kFilesPrefix} + format_json(paths));
+  };
+  if (const auto* record = std::get_if<Record>(&entry)) {
+    return append_paths(record->line, record->file_ids);
   }
-  return format_audit_line(event.time, event.name, details);
+  const auto& event = std::get<Event>(entry);
+  return append_paths(format_audit_line(event.time, event.name, event.describe()), event.file_ids);
 }
 
 void AuditLog::erase_synced_rows() {

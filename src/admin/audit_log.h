@@ -37,7 +37,8 @@ class AuditLog {
   void append_frequent_event(const char* name, std::function<AdminJson()> describe);
   /// For an event that the store has too. Its AuditEventRow is erased once the file is synced.
   /// A failed append is repeated. If the sync fails, the row stays for `recover_records`.
-  void append_record(AuditRecord record);
+  /// The paths of `file_ids` become its member "files", unless it is repeated or recovered.
+  void append_record(AuditRecord record, std::vector<FileId> file_ids = {});
   /// The same after a restart or failover, except for the records that the end of the file has.
   /// Returns when they are written.
   void recover_records(std::vector<AuditRecord> records);
@@ -62,7 +63,10 @@ class AuditLog {
     std::function<AdminJson()> describe;
     std::vector<FileId> file_ids;
   };
-  using Entry = std::variant<Event, AuditRecord>;
+  struct Record : AuditRecord {
+    std::vector<FileId> file_ids;
+  };
+  using Entry = std::variant<Event, Record>;
 
   struct UnsyncedFile {
     UniqueFd file;

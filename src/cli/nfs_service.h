@@ -35,6 +35,9 @@ class NfsService final : private RecordHandler {
     server_.record_delayed_request(connection);
   }
   void record_handshake_backlog() override { server_.record_handshake_backlog(); }
+  void record_refused_connection(std::string_view peer_address) override {
+    server_.record_refused_connection(peer_address);
+  }
   [[nodiscard]] bool may_reply() const override { return !may_reply_ || may_reply_(); }
 
   LogStore& store_;

@@ -35,6 +35,7 @@ bool TransportContext::admit_peer(const SocketAddress& peer) {
   if (!is_local) {
     size_t& host_count = connection_counts_by_host_[convert_to_endpoint(peer).host];
     if (host_count >= limits.max_connections_per_host + limits.reserved_connection_count) {
+      get_handler().record_refused_connection(format_endpoint(convert_to_endpoint(peer)));
       return refuse_peer(peer, fmt::format("max_connections_per_host={} is reached",
                                            limits.max_connections_per_host));
     }

@@ -28,6 +28,7 @@ class RecordHandler {
   virtual void advance_time(TimePoint now) = 0;
   virtual void record_delayed_request(Connection& /*connection*/) {}
   virtual void record_handshake_backlog() {}
+  virtual void record_refused_connection(std::string_view /*peer_address*/) {}
   /// While this is false, the transport does not answer NULL: a load balancer would take the reply
   /// for a healthy server.
   [[nodiscard]] virtual bool may_reply() const { return true; }

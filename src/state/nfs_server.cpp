@@ -110,6 +110,10 @@ void NfsServer::record_delayed_request(Connection& connection) {
 
 void NfsServer::record_handshake_backlog() { state_->has_handshake_backlog = true; }
 
+void NfsServer::record_refused_connection(std::string_view peer_address) {
+  rangefs::record_refused_connection(*state_, peer_address);
+}
+
 void NfsServer::advance_time(TimePoint now) {
   const Duration gap = std::max(now - state_->pauses.get_tick_time(), Duration{});
   // A client that the server refuses to answer is not silent.
@@ -205,6 +209,10 @@ void NfsServer::trim_reclaim_bounds(std::function<void()> on_durable) {
 }
 
 void NfsServer::record_leased_directories() { rangefs::record_leased_directories(*state_); }
+
+std::optional<AuditRecord> NfsServer::put_audit_line(std::string line) {
+  return rangefs::put_audit_line(*state_, std::move(line));
+}
 
 bool NfsServer::recall_file(FileId file_id, Duration holdoff, TimePoint now) {
   EventContext context{*state_, now};

@@ -56,6 +56,9 @@ class NfsServer {
   /// New connections wait for the server. Call it before `advance_time`, whose interval then does
   /// not count as the silence of a client without a connection.
   void record_handshake_backlog();
+  /// The host of `peer_address` has used up its connections. For a lease, those of its clients that
+  /// have no connection are not silent.
+  void record_refused_connection(std::string_view peer_address);
 
   /// Replaces the locations of the referrals. The directories on their paths, and on the
   /// `local_paths` of this server's volumes, cannot be renamed. `lost_paths` are those of other
@@ -89,6 +92,9 @@ class NfsServer {
   /// bytes as possible. Visits all files, and is safe at any time. `on_durable` is a store
   /// callback.
   void trim_reclaim_bounds(std::function<void()> on_durable = [] {});
+
+  /// Puts a line of the audit log into the store, so that no later change survives without it.
+  std::optional<AuditRecord> put_audit_line(std::string line);
 
   /// Starts a recall if the file is delegated, and delegates it to nobody for `holdoff`.
   /// Returns whether it was delegated.

@@ -77,6 +77,54 @@ TEST_F(OverloadTest, TheGracePeriodEndsOneLeaseAfterTheBacklog) {
   EXPECT_TRUE(is_lock_free());
 }
 
+class RefusedHostTest : public OverloadTest {
+ protected:
+  void advance_time_with_refusals(std::string_view peer_address) {
+    for (const TimePoint end = now + 3 * kLease; now < end; advance_time(1s)) {
+      server->record_refused_connection(peer_address);
+    }
+  }
+
+  const std::string holder_address_ = holder_.get_connection()->peer_address;
+};
+
+TEST_F(RefusedHostTest, ADisconnectedClientKeepsItsLockForALeaseAfterTheLastRefusal) {
+  server->handle_disconnect(holder_.get_connection());
+  advance_time_with_refusals(holder_address_);
+  EXPECT_FALSE(is_lock_free());
+  advance_time(kLease);
+  EXPECT_TRUE(is_lock_free());
+}
+
+TEST_F(RefusedHostTest, RefusalsOfAnotherHostExtendNoLease) {
+  server->handle_disconnect(holder_.get_connection());
+  advance_time_with_refusals("198.51.100.7:900");
+  EXPECT_TRUE(is_lock_free());
+}
+
+TEST_F(RefusedHostTest, AClientReclaimsAfterTheGracePeriod) {
+  restart_server();
+  advance_time_with_refusals(holder_address_);
+  holder_.establish_session();
+  advance_time(500ms);
+  const OpenFile file = holder_.get_opened_file(holder_.send_reclaim(held_));
+  EXPECT_EQ(holder_.lock_record(file, 0, LockType::kWrite, /*is_reclaim=*/true), Status::kOk);
+}
+
+TEST_F(OverloadTest, AClientWithManyFilesMayReclaimForLongerThanTwoGracePeriods) {
+  constexpr Duration kTimePerFile = 10ms;
+  std::vector<OpenFile> files;
+  while (std::ssize(files) * kTimePerFile < 3 * kLease) {
+    files.push_back(holder_.open_file("file" + std::to_string(files.size()), kUndelegated));
+  }
+  restart_server();
+  holder_.establish_session();
+  for (const OpenFile& file : files) {
+    ASSERT_EQ(holder_.get_reply(holder_.send_reclaim(file)).status, Status::kOk);
+    advance_time(kTimePerFile);
+  }
+}
+
 TEST_F(OverloadTest, AResendThatWaitsForASlowDiskDoesNotUseUpTheGracePeriod) {
   restart_server();
   holder_.establish_session();

@@ -25,7 +25,8 @@ ordered, so a change that survives a crash or a failover has its event. The audi
 **Also found.** The writer never synced the directory of a new `audit.log`, nor a file that was rotated within the second before
 its sync. It does both now.
 
-**Not covered.** The events that describe no change of a file, such as refusals and revocations, are still only synced within a second.
+**Not covered.** The events that describe no change of a file, such as refusals, are still only synced within a second.
+[Revocations and commands](revocation-events-lost-in-a-crash.md) followed later.
 
 **Tests.** `wire/crash_loses_audit_event`, which fails on 0.4.0, and `AuditRecordTest`.
 

@@ -177,12 +177,19 @@ enum class RevocationReason : uint8_t {
   kMissedGrace,
 };
 
+/// An event as the store keeps it until the audit log is synced.
+struct AuditRecord {
+  uint64_t id = 0;
+  std::string line;
+};
+
 struct Revocation {
   ClientName client;
   RevocationReason reason = RevocationReason::kLeaseExpired;
   std::vector<FileId> file_ids;
   size_t lock_count = 0;
   size_t delegation_count = 0;
+  std::optional<AuditRecord> record;  ///< See `ServerObserver::format_revocation`.
 };
 
 /// Who sent a request.
@@ -210,12 +217,6 @@ struct FileChange {
   bool replaces_file = false;  ///< For kRename.
   FileMetadata previous;       ///< For kTruncate and kPermissions.
   FileMetadata updated;
-};
-
-/// A FileChange as the store keeps it until the audit log is synced.
-struct AuditRecord {
-  uint64_t id = 0;
-  std::string line;
 };
 
 struct RefusedReclaim {
@@ -261,6 +262,8 @@ class ServerObserver {
  public:
   virtual ~ServerObserver() = default;
   virtual void record_wait(WaitKind /*kind*/, Duration /*wait*/) {}
+  /// The line of the audit log that the store keeps in case of a crash. Empty if none is kept.
+  virtual std::string format_revocation(const Revocation& /*revocation*/) { return {}; }
   virtual void record_revocation(const Revocation& /*revocation*/) {}
   virtual void record_refused_reclaim(const RefusedReclaim& /*refusal*/) {}
   /// While true, an operation that can cause a FileChange gets NFS4ERR_DELAY.

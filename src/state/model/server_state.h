@@ -120,6 +120,9 @@ struct ServerState {
   /// The part of `lease_time` in which new connections have waited for the server.
   std::atomic<Duration> handshake_delay{};
   bool has_handshake_backlog = false;  ///< Since the last tick.
+  mutable std::mutex refusal_mutex;    ///< No other mutex is taken with it.
+  /// By host: when the transport last refused a connection that may have been a known client's.
+  std::map<std::string, LeaseTime, std::less<>> refusal_times;
 
   alignas(64) std::atomic<uint32_t> next_callback_xid = 1;
   std::atomic<uint64_t> next_record_id = 1;

@@ -6,6 +6,7 @@
 #include "state/linux_compat/lock_users.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/linux_compat/stored_changes.h"
+#include "state/mutation/audit_records.h"
 #include "state/recovery/bounds_updates.h"
 #include "state/recovery/file_grace.h"
 #include "state/recovery/inherited_directory_leases.h"
@@ -26,6 +27,9 @@ namespace {
 
 /// More than a client needs between two reclaims.
 constexpr uint64_t kMaxRequestCountWithoutReclaim = 8;
+/// The library reclaims and resends 32 files at a time or more, in up to three round trips each.
+/// This allows for round trips of 200 ms.
+constexpr Duration kReclaimTimePerFile = std::chrono::milliseconds{20};
 
 bool is_group_primary(const ServerState& server) {
   return (server.store.get_last_position() & kMinStandaloneIndex) == 0;
@@ -41,6 +45,7 @@ void expire_absent_clients(EventContext& context) {
   revoke_absent_clients(context, RevocationReason::kMissedGrace,
                         [&](const ClientName& name, const Principal& principal) {
                           const bool may_revoke =
+                              !may_have_been_refused(server, name) &&
                               prepare_absent_revocation(server, name.owner, principal);
                           has_postponed_client |= !may_revoke;
                           return may_revoke;
@@ -61,7 +66,8 @@ bool has_stopped_reclaiming(const ServerState& server, Client& client) {
 
 /// Whether a request of the client waits for the server, and not for another client.
 /// `client.mutex` must be held.
-bool is_waiting_for_server(const Client& client) {
+bool is_waiting_for_server(const ServerState& server, const Client& client) {
+  if (client.own_connection_count == 0 && may_have_been_refused(server, client.name)) return true;
   size_t parked_count = 0;
   for (const auto& session : client.sessions) parked_count += session->parked_count;
   if (client.executing_count > parked_count) return true;
@@ -83,7 +89,7 @@ void fence_if_reclaiming(ServerState& server, const std::shared_ptr<Client>& cli
     deadline += kMaxTickGap;
     record_reclaim_progress(server, *client);
   } else if (client->request_count_since_reclaim <= kMaxRequestCountWithoutReclaim &&
-             is_waiting_for_server(*client)) {
+             is_waiting_for_server(server, *client)) {
     deadline += kMaxTickGap;
     client->reclaim_time = std::min(client->reclaim_time + kMaxTickGap, now);
   }
@@ -266,8 +272,14 @@ void adopt_recovery(ServerState& server, const std::shared_ptr<Client>& client) 
   client->min_lease_expiry = server.grace_end;
   renew_lease(server, *client);
   client->reclaim_time = server.get_lease_time();
-  server.timers.add_timer({}, client, [](EventContext& context, const auto& alive) {
-    fence_if_reclaiming(context.server, alive, kMaxGracePeriodCount * context.server.grace_end, 0);
+  // A client that the server has kept out past the first period still has the second.
+  const LeaseTime start_time =
+      may_have_been_refused(server, client->name) ? client->reclaim_time : LeaseTime{};
+  const LeaseTime deadline =
+      std::max(kMaxGracePeriodCount * server.grace_end, start_time + server.grace_end) +
+      std::ssize(client->recovery->files) * kReclaimTimePerFile;
+  server.timers.add_timer({}, client, [deadline](EventContext& context, const auto& alive) {
+    fence_if_reclaiming(context.server, alive, deadline, 0);
   });
 }
 
@@ -275,23 +287,25 @@ void revoke_absent_clients(
     EventContext& context, RevocationReason reason,
     const std::function<bool(const ClientName&, const Principal&)>& matches) {
   ServerState& server = context.server;
-  std::vector<std::unique_ptr<Recovery>> recoveries;
+  std::vector<std::pair<std::unique_ptr<Recovery>, Revocation>> recoveries;
   std::unique_lock lock{server.registry_mutex};
   for (auto next = server.absent_clients.begin(); next != server.absent_clients.end();) {
     const auto entry = next++;
     if (!matches(entry->second->name, entry->first.second)) continue;
-    const auto& recovery = recoveries.emplace_back(std::move(entry->second));
+    auto& [recovery, revocation] = recoveries.emplace_back(std::move(entry->second), Revocation{});
     server.absent_clients.erase(entry);
+    revocation = {.client = recovery->name, .reason = reason};
+    revocation.record = put_audit_line(server, server.observer.format_revocation(revocation));
     store_file_reservations(server, *recovery);
     // Erased under the mutex, so that a client returning now writes its new record after this.
     server.raise_barrier(erase_client_record(server, recovery->record_id));
   }
   lock.unlock();
-  for (const auto& recovery : recoveries) {
+  for (auto& [recovery, revocation] : recoveries) {
     resolve_recovery(context, *recovery, nullptr);
     server.statistics.add(&ServerStatistics::revocations);
-    server.observer.record_revocation(
-        {.client = recovery->name, .reason = reason, .file_ids = list_file_ids(recovery->files)});
+    revocation.file_ids = list_file_ids(recovery->files);
+    server.observer.record_revocation(revocation);
   }
 }
 

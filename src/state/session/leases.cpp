@@ -1,5 +1,6 @@
 #include "state/session/leases.h"
 
+#include "state/mutation/audit_records.h"
 #include "state/session/client_record.h"
 #include "state/session/witness_records.h"
 
@@ -18,6 +19,7 @@ void mark_revoked(EventContext& context, const std::shared_ptr<Client>& client,
     revocation = Revocation{client->name, reason, list_file_ids(client->files),
                             static_cast<size_t>(client->lock_count),
                             static_cast<size_t>(client->delegation_count)};
+    revocation->record = put_audit_line(server, server.observer.format_revocation(*revocation));
   }
   if (client->recovery) store_file_reservations(server, *client->recovery);
   if (client->record_id != 0) {
@@ -64,7 +66,8 @@ bool may_have_unread_renewal(const ServerState& server, const Client& client) {
   if (client.is_fenced) return false;
   const Duration handshake_delay = server.handshake_delay.load() - client.renewal_handshake_delay;
   if (client.own_connection_count == 0 &&
-      server.get_lease_time() < client.lease_expiry.load() + handshake_delay) {
+      (server.get_lease_time() < client.lease_expiry.load() + handshake_delay ||
+       may_have_been_refused(server, client.name))) {
     return true;
   }
   const auto connection = client.request_connection.lock();
@@ -133,6 +136,21 @@ void fence_client(ServerState& server, const std::shared_ptr<Client>& client) {
     record_fence_state(server, *client);
   }
   start_lease_timer(server, client, client->lease_expiry);
+}
+
+void record_refused_connection(ServerState& server, std::string_view peer_address) {
+  const LeaseTime now = server.get_lease_time();
+  const std::scoped_lock lock{server.refusal_mutex};
+  std::erase_if(server.refusal_times,
+                [&](const auto& entry) { return now >= entry.second + server.options.lease; });
+  server.refusal_times[std::string{get_peer_host(peer_address)}] = now;
+}
+
+bool may_have_been_refused(const ServerState& server, const ClientName& name) {
+  const std::scoped_lock lock{server.refusal_mutex};
+  const auto entry = server.refusal_times.find(get_peer_host(name.address));
+  return entry != server.refusal_times.end() &&
+         server.get_lease_time() < entry->second + server.options.lease;
 }
 
 void start_lease_timer(ServerState& server, const std::shared_ptr<Client>& client,

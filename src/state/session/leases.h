@@ -29,6 +29,12 @@ void revoke_client(EventContext& context, const std::shared_ptr<Client>& client,
 /// Refuses the client's further requests, and revokes it when its lease expires.
 void fence_client(ServerState& server, const std::shared_ptr<Client>& client);
 
+/// The transport has refused a connection from `peer_address` before it could identify the client.
+void record_refused_connection(ServerState& server, std::string_view peer_address);
+/// Whether that has happened to the client's host within a lease. Without a connection, the client
+/// is then not silent.
+bool may_have_been_refused(const ServerState& server, const ClientName& name);
+
 /// Starts the timer that removes the client once it is abandoned.
 void start_lease_timer(ServerState& server, const std::shared_ptr<Client>& client,
                        LeaseTime deadline);
