@@ -1,5 +1,7 @@
 #include "posix/coherence/cache_coherence.h"
 
+#include "posix/coherence/locked_page_check.h"
+
 namespace rangefs::posix {
 namespace {
 
@@ -26,6 +28,8 @@ constexpr Duration kMaxMonitorInterval = std::chrono::milliseconds{250};
 constexpr Duration kResizeTimeout = std::chrono::milliseconds{50};
 /// A write-back that delays an update for this long can be waiting for a stopped client.
 constexpr Duration kWriteBackTimeout = std::chrono::seconds{1};
+/// Larger than any file.
+constexpr uint64_t kUnknownSize = uint64_t{1} << 62;
 
 }  // namespace
 
@@ -187,8 +191,16 @@ bool CacheCoherence::has_pending_update() {
   if (store_fence_.is_active()) return true;
   const std::lock_guard lock(mutex_);
   return !slow_updates_.empty() || std::ranges::any_of(groups_, [](const auto& entry) {
-    return !entry.second.stale_filehandles.empty() || entry.second.is_applying_stale_sizes;
+    return !entry.second.stale_filehandles.empty() || entry.second.is_applying_stale_sizes ||
+           entry.second.is_keeping_locked_pages;
   });
+}
+
+bool CacheCoherence::are_pages_current(const Inode& inode) {
+  const std::lock_guard lock(mutex_);
+  const Group& group = groups_[inode.handle.group_index];
+  return slow_updates_.empty() && !group.is_round_running &&
+         get_notice_count(group) == group.notice_count;
 }
 
 std::vector<CacheCoherence::Opener> CacheCoherence::list_read_write_openers(const Inode& inode) {
@@ -307,6 +319,7 @@ void CacheCoherence::revalidate_files(const Grant& grant, StatusCallback callbac
 void CacheCoherence::await_unreachable_group(uint32_t group_index, const Waiter& waiter) {
   const auto await_if_used = [=, this] {
     std::set<ino_t> inode_numbers;
+    std::vector<std::shared_ptr<Inode>> inodes;
     std::unique_lock lock(mutex_);
     Group& group = groups_[group_index];
     for (const auto& [filehandle, file] : group.files) {
@@ -314,12 +327,14 @@ void CacheCoherence::await_unreachable_group(uint32_t group_index, const Waiter&
             return is_shared(*handle) && handle->access != client::Access::kWrite;
           })) {
         inode_numbers.insert(file.inode->inode_number);
+        inodes.push_back(file.inode);
       }
     }
     lock.unlock();
     if (inode_numbers.empty() ||
         processes_.find_used_files(waiter.locker_id, inode_numbers).empty())
-      return true;
+      return std::ranges::all_of(inodes,
+                                 [this](const auto& inode) { return invalidate_size(*inode); });
     lock.lock();
     await_round(group, /*needs_list=*/true, [&] { return waiter; });
     lock.unlock();
@@ -330,6 +345,23 @@ void CacheCoherence::await_unreachable_group(uint32_t group_index, const Waiter&
   scheduler_.submit_task(
       get_process_queue_id(waiter.locker_id), await_if_used,
       [waiter](bool is_done) { waiter.completion->record_error(is_done ? 0 : EIO); });
+}
+
+bool CacheCoherence::invalidate_size(Inode& inode) {
+  if (!inode.writable_files.is_empty() || inode.kernel_size.get_latest() == kUnknownSize)
+    return true;
+  std::unique_lock lock(mutex_);
+  Group& group = groups_[inode.handle.group_index];
+  if (!group.is_unreachable) return true;
+  lock.unlock();
+  if (!kernel_cache_.raise_size(inode.node_id, kUnknownSize, std::byte{})) return false;
+  inode.kernel_size.record_report(kUnknownSize);
+  lock.lock();
+  group.unknown_size_filehandles.insert(inode.handle.bytes);
+  if (group.is_unreachable) return true;
+  lock.unlock();
+  start_refresh(inode);
+  return true;
 }
 
 void CacheCoherence::drop_group_pages(uint32_t group_index, const Completion& completion) {
@@ -467,6 +499,10 @@ void CacheCoherence::apply_list(uint32_t group_index,
     return completion->record_error(is_timed_out ? 0 : client::get_errno(changed.error()));
   }
   group.is_unreachable = false;
+  for (const std::string& filehandle : std::exchange(group.unknown_size_filehandles, {})) {
+    if (const auto file = group.files.find(filehandle); file != group.files.end())
+      group.stale_filehandles[filehandle] = file->second.inode->kernel_size.get_refresh_count();
+  }
   group.is_applying_stale_sizes = !group.stale_filehandles.empty();
   for (const auto& [handle, size] : changed->files) {
     const auto file = group.files.find(handle.bytes);
@@ -481,6 +517,11 @@ void CacheCoherence::apply_list(uint32_t group_index,
                        was_stale || !inode.kernel_size.is_exactly(size) ||
                            inode.kernel_size.may_have_undone_refresh(),
                        inode.is_mapped});
+    Update& update = updates.back();
+    update.listed_size = size;
+    update.keeps_locked_pages =
+        !update.has_stale_size && update.has_stale_pages && !inode.read_write_files.is_empty();
+    group.is_keeping_locked_pages |= update.keeps_locked_pages;
   }
   for (const auto& [filehandle, refresh_count] : std::exchange(group.stale_filehandles, {})) {
     updates.push_back({.file = group.files.at(filehandle), .has_stale_size = true});
@@ -507,7 +548,7 @@ void CacheCoherence::finish_round(uint32_t group_index, int error_number, bool i
   {
     const std::lock_guard lock(mutex_);
     Group& group = groups_[group_index];
-    group.is_round_running = group.is_applying_stale_sizes = false;
+    group.is_round_running = group.is_applying_stale_sizes = group.is_keeping_locked_pages = false;
     group.is_unreachable = is_timed_out;
     has_waiting_writer = std::exchange(group.has_waiting_writer, false);
     serial = group.listed_serial;
@@ -582,8 +623,10 @@ bool CacheCoherence::apply_update(const UpdatePointer& running, bool* is_deferre
   // An invalidation serves all earlier updates, which can arrive faster than it runs.
   if (inode.is_mapped &&
       (update.has_stale_size || inode.mapped_file->last_update_time <= update.creation_time)) {
-    const TimePoint start_time = scheduler_.get_time();
-    if (!invalidator_.invalidate_pages(inode.node_id, *inode.mapped_file)) return false;
+    const TimePoint start_time =
+        running->kept_ranges.empty() ? scheduler_.get_time() : update.creation_time;
+    if (!invalidator_.invalidate_pages(inode.node_id, *inode.mapped_file, running->kept_ranges))
+      return false;
     inode.mapped_file->last_update_time = start_time;
   }
   record_progress(running, [&] { running->are_pages_stale = false; });
@@ -659,6 +702,14 @@ CacheCoherence::UpdatePointer CacheCoherence::update_kernel(Update update,
                         [=, this] { mark_update_slow(running); });
   if (inode.is_mapped)
     scheduler_.call_after(kMinMonitorInterval, [=, this] { start_monitoring(running); });
+  if (update.keeps_locked_pages) {
+    find_current_locked_ranges(scheduler_, server_, update.file.inode,
+                               [=, this](std::vector<client::Range> ranges) {
+                                 running->kept_ranges = std::move(ranges);
+                                 start_attempt(running, /*deferral_count=*/0, /*is_applied=*/false);
+                               });
+    return running;
+  }
   if (inode.is_mapped || !completion) {
     start_attempt(running, /*deferral_count=*/0, /*is_applied=*/false);
     return running;
@@ -840,7 +891,7 @@ void CacheCoherence::monitor_update(const UpdatePointer& running) {
       inode->resize_start_time.load() <=
           scheduler_.get_time() - kResizeTimeout - 2 * running->first_attempt_duration;
   lock.unlock();
-  if (may_be_deadlocked) mark_update_slow(running);
+  if (may_be_deadlocked) raise_size_beside_resize(running);
   if (needs_refresh) {
     scheduler_.submit_task(
         inode->node_id,
@@ -871,6 +922,42 @@ void CacheCoherence::monitor_update(const UpdatePointer& running) {
   if (needs_probe) handle_notification(inode->handle.group_index);
   scheduler_.call_after(std::clamp(age / 2, kMinMonitorInterval, kMaxMonitorInterval),
                         [=, this] { monitor_update(running); });
+}
+
+void CacheCoherence::raise_size_beside_resize(const UpdatePointer& running) {
+  const std::shared_ptr<Inode> inode = running->update.file.inode;
+  const uint64_t size = running->update.listed_size;
+  std::unique_lock lock(mutex_);
+  if (slow_updates_.contains(running) || std::exchange(running->has_started_raise, true)) return;
+  const auto& files = groups_[inode->handle.group_index].files;
+  std::optional<client::File> reader;
+  // A write-back would take the stored byte for a program's.
+  if (const auto file = files.find(inode->handle.bytes);
+      file != files.end() && size > 0 && inode->read_write_files.is_empty()) {
+    for (const OpenHandle* handle : file->second.handles) {
+      if (handle->access != client::Access::kWrite) reader = handle->file;
+    }
+  }
+  lock.unlock();
+  if (!reader) return mark_update_slow(running);
+  inode->has_raised_size = true;
+  const auto last_byte = std::make_shared<std::byte>();
+  const auto raise = [=, this] {
+    inode->kernel_size.record_report(size);
+    if (!kernel_cache_.raise_size(inode->node_id, size, *last_byte)) return false;
+    // The call can have ended, and a refresh can have given the kernel a lower size.
+    if (!inode->kernel_size.is_resizing()) {
+      inode->kernel_size.record_report(size);
+      start_refresh(*inode);
+    }
+    return kernel_cache_.invalidate_range(inode->node_id, 0, /*size=*/0);
+  };
+  server_.read_data(
+      *reader, size - 1, {last_byte.get(), 1}, [=, this](const client::Result<size_t>& read_size) {
+        if (read_size.value_or(0) == 0) return mark_update_slow(running);
+        scheduler_.submit_task(get_size_queue_id(inode->node_id, ++last_queue_serial_), raise,
+                               [=, this](bool /*is_raised*/) { mark_update_slow(running); });
+      });
 }
 
 void CacheCoherence::confirm_size_beside_reads(const UpdatePointer& running) {
@@ -932,6 +1019,10 @@ void CacheCoherence::await_used_files(pid_t locker_id, std::vector<UpdatePointer
     for (const UpdatePointer& running : updates)
       inode_numbers.insert(running->update.file.inode->inode_number);
     const std::set<ino_t> used_numbers = processes_.find_used_files(locker_id, inode_numbers);
+    for (const UpdatePointer& running : updates) {
+      if (running->update.has_stale_size && !invalidate_size(*running->update.file.inode))
+        return false;
+    }
     const std::lock_guard lock(mutex_);
     for (const UpdatePointer& running : updates) {
       if (!running->is_finished && used_numbers.contains(running->update.file.inode->inode_number))
