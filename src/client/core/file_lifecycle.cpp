@@ -299,6 +299,7 @@ void retire_file(CoreState& core, FileState& file, const Error& error) {
   core.statistics.local_lock_count += file.locks.get_local_grant_count();
   core.statistics.cached_read_count += file.locks.get_cached_read_count();
   core.files.erase(file.handle);
+  core.set_location_hash(file, std::nullopt);
   get_write_fence(core).abandon_mutations(file);
   fail_lock_operations(file, error);
   discard_uncommitted_writes(core, file);

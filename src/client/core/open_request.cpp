@@ -403,15 +403,16 @@ class OpenRequest final : public Request {
   /// its real owner, and must then be released and queue again.
   [[nodiscard]] bool may_be_redundant() const {
     if (has_nonblocking_lock()) return false;
+    if (core_.location_hashes.contains(location_hash_)) return true;
+    if (options_.first_lock->owner.id == 0) return false;  // The private owner has no lock yet.
     const OwnerId owner = open_->resolve_owner(options_.first_lock->owner);
     const LockRange range = *convert_range(options_.first_lock->range);
     return std::ranges::any_of(core_.files, [&](const auto& entry) {
       FileState& file = *entry.second;
-      return file.location_hash == location_hash_ ||
-             (file.owners.contains(owner) &&
-              file.locks.visit_contents([&](const LocalLocks::Contents& contents) {
-                return contents.table.find_first_lock(owner, range).has_value();
-              }));
+      return file.owners.contains(owner) &&
+             file.locks.visit_contents([&](const LocalLocks::Contents& contents) {
+               return contents.table.find_first_lock(owner, range).has_value();
+             });
     });
   }
 
@@ -522,7 +523,7 @@ class OpenRequest final : public Request {
   void attach_to_file(FileState& file) {
     if ((open_->share_access & ~file.share_access) != 0) file.credentials = credentials;
     file.share_access |= open_->share_access;
-    file.location_hash = location_hash_;
+    core_.set_location_hash(file, location_hash_);
     if (core_.options.use_delegations && options_.want_delegation) {
       enable_delegation_requests(file, wants_delegation());
     }

@@ -164,6 +164,13 @@ std::vector<FileReference> CoreState::list_files() const {
   return list;
 }
 
+void CoreState::set_location_hash(FileState& file, std::optional<size_t> hash) {
+  if (file.location_hash == hash) return;
+  if (hash) location_hashes.insert(*hash);
+  if (file.location_hash) location_hashes.erase(location_hashes.find(*file.location_hash));
+  file.location_hash = hash;
+}
+
 FilePin::FilePin(CoreState& core, FileReference file) : core_(&core), file_(std::move(file)) {
   ++file_->pending_request_count;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <list>
@@ -122,7 +123,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
   nfs::Stateid open_stateid;
   uint64_t open_epoch = 0;  ///< In which the server has the open with all of `share_access`.
   std::optional<uint64_t> read_open_epoch;  ///< In which a reopen has got read access first.
-  size_t location_hash = 0;                 ///< Of the path of the latest open.
+  std::optional<size_t> location_hash;      ///< Of the path of the latest open.
   size_t reopen_count = 0;  ///< Pending requests to open the file again after a revocation.
   bool server_notifies_waiters = false;
 
@@ -248,6 +249,8 @@ struct CoreState : CoreContext, SessionListener {
   /// Returns the live state for `handle`, or null.
   [[nodiscard]] FileState* find_file(std::string_view handle) const;
   [[nodiscard]] std::vector<FileReference> list_files() const;
+  /// Keeps `location_hashes` up to date.
+  void set_location_hash(FileState& file, std::optional<size_t> hash);
   /// False while the client's locks in another group may be lost, which would end a new lock too.
   [[nodiscard]] bool are_other_leases_valid() const { return now < foreign_deadline.load(); }
   /// True while no other client can have changed `file`, so that its cache is exact.
@@ -291,6 +294,7 @@ struct CoreState : CoreContext, SessionListener {
     TimePoint last_time;
   } close_run;
   absl::btree_map<std::string, FileReference> files;
+  absl::btree_multiset<size_t> location_hashes;  ///< Of those files.
   std::vector<FileReference> files_to_advance;
   absl::flat_hash_map<RequestId, std::function<void(Error)>> cancellable_requests;
   bool is_executing = false;

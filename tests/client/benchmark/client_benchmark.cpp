@@ -123,6 +123,20 @@ void measure_open_close(benchmark::State& state) {
 }
 BENCHMARK(measure_open_close)->MeasureProcessCPUTime()->UseRealTime();
 
+/// The argument is the number of other files that the client has open.
+void measure_locking_open(benchmark::State& state) {
+  Environment& environment = get_environment();
+  std::vector<File> other_files(state.range(0));
+  for (File& file : other_files) file = environment.create_file(environment.make_name(), false);
+  const std::string name = environment.make_name();
+  get_value(environment.create_file(name, false).close());
+  const OpenOptions options{.want_delegation = false, .first_lock = LockRequest{{0, kRecordSize}}};
+  for ([[maybe_unused]] auto iteration : state) {
+    get_value(get_value(environment.client->open(name, options)).close());
+  }
+}
+BENCHMARK(measure_locking_open)->Arg(0)->Arg(100)->Arg(10000)->Iterations(2000);
+
 /// The argument is the size of each call.
 void measure_read(benchmark::State& state, bool is_delegated) {
   Environment& environment = get_environment();
