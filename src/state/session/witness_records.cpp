@@ -42,7 +42,7 @@ bool record_visitor(ServerState& server, const std::shared_ptr<Client>& client,
   auto& [users, last_use_time] = client->visitor_record;
   last_use_time = server.get_lease_time();
   const auto listed = std::ranges::find(users, user, &VisitingUser::credentials);
-  if (listed != users.end()) return true;
+  if (listed != users.end()) return listed->position <= server.store.get_durable_position();
   if (users.size() >= kMaxVisitingUserCount || client->is_revoked) return false;
   if (users.empty()) {
     server.timers.add_timer(last_use_time + server.options.visitor_record_lifetime, client,
@@ -50,7 +50,7 @@ bool record_visitor(ServerState& server, const std::shared_ptr<Client>& client,
   }
   users.push_back({user});
   users.back().position = put_visitor_row(server, *client);
-  return true;
+  return false;
 }
 
 std::vector<FileId> list_unreported_file_ids(const Recovery& recovery) {
