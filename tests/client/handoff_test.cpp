@@ -63,6 +63,22 @@ TEST_F(HandoffTest, AHandoffWithItsUpdateIsSixMessages) {
   EXPECT_EQ(record.substr(0, byte_count), std::string(kRecordSize, '.'));
 }
 
+TEST_F(HandoffTest, AnOpenCarriesItsLockUnlessItsPathIsOpen) {
+  const auto open_with_lock = [&](uint64_t index) {
+    return get_value(clerk_.open("ledger", {.first_lock = LockRequest{get_record(index)}}));
+  };
+  // A lock under a redundant open would have to be released and requested again.
+  for (int round = 0; round < 2; ++round) {
+    File first;
+    EXPECT_EQ(count_requests(clerk_, [&] { first = open_with_lock(1); }), 1);
+    const uint64_t previous_count = clerk_.get_statistics().lock_message_count;
+    const File second = open_with_lock(2);
+    EXPECT_EQ(clerk_.get_statistics().lock_message_count - previous_count, 1);
+    get_value(second.close());
+    get_value(first.close());
+  }
+}
+
 // A read that is too large for the reply, and one in a file that the client has open already.
 TEST_F(HandoffTest, AFirstReadThatCannotGoWithTheOpenFollowsIt) {
   for (Client* client : {&clerk_, &desktop_}) {
