@@ -82,6 +82,8 @@ void LockTable::release_lock(OwnerId owner, LockRange range) {
   replace_range({owner, range}, /*is_release=*/true);
 }
 
+void LockTable::reserve_locks(size_t count) { array_.reserve(std::min(count, kMaximumArraySize)); }
+
 void LockTable::replace_range(const HeldLock& lock, bool is_release) {
   const LockRange affected = is_release ? lock.range : include_adjacent_bytes(lock.range);
   HeldLock merged = lock;

@@ -38,6 +38,9 @@ class LockTable {
   /// Unlocks `range` for `owner`. Bytes that the owner does not hold are ignored.
   void release_lock(OwnerId owner, LockRange range);
 
+  /// Allocates room for `count` locks, as far as they fit the array.
+  void reserve_locks(size_t count);
+
   void release_owner(OwnerId owner) { release_lock(owner, LockRange{}); }
   [[nodiscard]] bool has_locks(OwnerId owner) const;
   [[nodiscard]] size_t get_lock_count() const;

@@ -30,27 +30,39 @@ bool may_hand_over_in_reply(const CoreState& core, FileState& file) {
 
 /// The bytes that are neither recalled nor locked, if the client is working in the file.
 DelegatedBytes select_kept_bytes(const CoreState& core, FileState& file,
-                                 std::span<const nfs::ByteRange> recalled) {
+                                 std::span<const nfs::ByteRange> recalled,
+                                 std::span<const HeldLock> locks) {
   DelegatedBytes kept;
   const std::optional<LockKind> kind = select_kept_kind(core, file);
   if (!kind) return kept;
+  kept.reserve_ranges(1 + recalled.size() + locks.size());
   kept.add_range({}, *kind);
   for (const auto [first, last] : recalled) kept.remove_range({first, last});
-  for (const HeldLock& lock : file.locks.take_contents().table.list_locks()) {
-    kept.remove_range(lock.range);
-  }
+  for (const HeldLock& lock : locks) kept.remove_range(lock.range);
   return kept;
 }
 
+/// Uses the free space of `writer`, and leaves its contents as they are.
+size_t get_encoded_size(const nfs::LockTransferArgs& transfer, XdrWriter& writer) {
+  const size_t offset = writer.get_size();
+  writer(transfer);
+  const size_t size = writer.get_size() - offset;
+  writer.truncate(offset);
+  return size;
+}
+
 /// Gives up the file, unless its locks do not fit the reply.
-void prepare_handoff(CoreState& core, FileState& file, const nfs::CallbackHandOverArgs& args) {
+void prepare_handoff(CoreState& core, FileState& file, const nfs::CallbackHandOverArgs& args,
+                     XdrWriter& writer) {
   LockTransfer transfer;
   transfer.select_locks(file, std::array{LockRange{}});
   Handoff handoff{{file.delegation.get_stateid(), transfer.take_next_locks(core, file)},
-                  transfer.get_encoded_owners()};
-  if (encode_xdr(handoff.args.transfer).size() > kMaxTransferSize) return;
-  DelegatedBytes kept = select_kept_bytes(core, file, args.ranges);
-  for (const HeldLock& extent : kept.list_ranges()) {
+                  transfer.take_encoded_owners()};
+  if (get_encoded_size(handoff.args.transfer, writer) > kMaxTransferSize) return;
+  DelegatedBytes kept = select_kept_bytes(core, file, args.ranges, transfer.get_locks());
+  const std::vector<HeldLock> extents = kept.list_ranges();
+  handoff.args.kept_extents.reserve(extents.size());
+  for (const HeldLock& extent : extents) {
     handoff.args.kept_extents.push_back(
         {{extent.range.first, extent.range.last}, extent.kind == LockKind::kExclusive});
   }
@@ -81,7 +93,7 @@ void hand_over_file(CoreState& core, const nfs::CallbackHandOverArgs& args,
                     const std::vector<nfs::ReferringCallList>& referring_calls, XdrWriter& writer) {
   FileState* file = core.find_file(args.filehandle);
   if (file != nullptr && file->delegation.has_stateid(make_unversioned(args.delegation_stateid))) {
-    if (may_hand_over_in_reply(core, *file)) prepare_handoff(core, *file, args);
+    if (may_hand_over_in_reply(core, *file)) prepare_handoff(core, *file, args, writer);
     if (const Handoff* handoff = file->delegation.get_unconfirmed_handoff()) {
       return writer(true, handoff->args);
     }

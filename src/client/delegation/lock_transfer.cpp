@@ -16,7 +16,11 @@ void LockTransfer::select_locks(FileState& file, std::span<const LockRange> rang
   for (const LockRange range : ranges) {
     std::vector<HeldLock> locks = file.locks.take_contents().table.list_overlapping_locks(range);
     for (HeldLock& lock : locks) lock.range = lock.range.clip_to(range);
-    locks_.insert(locks_.end(), locks.begin(), locks.end());
+    if (locks_.empty()) {
+      locks_ = std::move(locks);
+    } else {
+      locks_.insert(locks_.end(), locks.begin(), locks.end());
+    }
   }
   if (std::ranges::is_sorted(locks_, {}, &HeldLock::owner)) return;  // The sort always allocates.
   std::ranges::stable_sort(locks_, {}, &HeldLock::owner);

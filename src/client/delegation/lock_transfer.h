@@ -15,7 +15,8 @@ class LockTransfer {
 
   /// The next locks, as many as fit one compound.
   nfs::LockTransferArgs take_next_locks(CoreState& core, FileState& file);
-  [[nodiscard]] const std::vector<OwnerId>& get_encoded_owners() const { return encoded_owners_; }
+  /// Their owners, for a caller that does not use `decode`.
+  [[nodiscard]] std::vector<OwnerId> take_encoded_owners() { return std::move(encoded_owners_); }
 
   /// Appends the next locks, if any. The current filehandle must be the file's. Returns true if
   /// none is left for a later compound.
@@ -23,6 +24,7 @@ class LockTransfer {
   /// Reads the result of the last `encode`. After a failure, the next one repeats its locks.
   bool decode(FileState& file, Reply& reply);
 
+  [[nodiscard]] std::span<const HeldLock> get_locks() const { return locks_; }
   [[nodiscard]] size_t get_lock_count() const { return locks_.size(); }
 
  private:

@@ -39,6 +39,7 @@ class DelegatedBytes {
   }
 
   void set_whole_file(bool is_delegated) { is_whole_file_ = is_delegated; }
+  void reserve_ranges(size_t count) { extents_.reserve_locks(count); }
   void add_range(LockRange range, LockKind kind) {
     static_cast<void>(extents_.acquire_lock({kOwner, range, kind}));
   }
