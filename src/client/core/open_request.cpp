@@ -1,7 +1,7 @@
 #include "client/core/open_request.h"
 
 #include <absl/hash/hash.h>
-#include <fmt/core.h>
+#include <fmt/compile.h>
 #include <sys/stat.h>
 
 #include <bit>
@@ -638,7 +638,9 @@ class OpenRequest final : public Request {
 
 }  // namespace
 
-std::string format_open_owner(uint64_t serial) { return fmt::format("open {:x}", serial); }
+std::string format_open_owner(uint64_t serial) {
+  return fmt::format(FMT_COMPILE("open {:x}"), serial);
+}
 
 void open_file(CoreState& core, RequestId id, Location location, const OpenOptions& options,
                Callback<OpenReference> callback, std::optional<FenceStamp> stamp) {

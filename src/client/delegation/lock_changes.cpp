@@ -1,6 +1,6 @@
 #include "client/delegation/lock_changes.h"
 
-#include <fmt/core.h>
+#include <fmt/compile.h>
 
 #include <charconv>
 
@@ -18,11 +18,13 @@ std::string get_owner_name(const CoreState& core, FileState& file, OwnerId owner
   const auto& process_ids = file.locks.take_contents().process_ids;
   const auto entry = process_ids.find(owner);
   const uint32_t process_id = entry == process_ids.end() ? core.options.process_id : entry->second;
-  return fmt::format("{}{} owner {:x}.{:x}{}", kProcessPrefix, process_id,
-                     static_cast<uint64_t>(owner), file.serial,
-                     process_id == core.options.process_id
-                         ? ""
-                         : nfs::format_process_details(core.effects.describe_process(process_id)));
+  fmt::memory_buffer name;  // A std::string would grow twice.
+  fmt::format_to(fmt::appender{name}, FMT_COMPILE("{}{} owner {:x}.{:x}{}"), kProcessPrefix,
+                 process_id, static_cast<uint64_t>(owner), file.serial,
+                 process_id == core.options.process_id
+                     ? ""
+                     : nfs::format_process_details(core.effects.describe_process(process_id)));
+  return fmt::to_string(name);
 }
 
 OwnerState& get_or_add_owner(const CoreState& core, FileState& file, OwnerId owner) {
