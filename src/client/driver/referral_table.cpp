@@ -51,18 +51,17 @@ bool ReferralTable::apply_first_referral(Location& location, bool removes_referr
   return false;
 }
 
-void ReferralTable::apply_known_referrals(Location& location) {
-  if (referrals_.empty() && listed_referrals_.empty()) return;
-  for (int count = 0; count < kMaxSubstitutionCount; ++count) {
-    if (!apply_first_referral(location)) return;
-  }
+std::optional<Location> ReferralTable::find_referred_location(const Location& location) {
+  if (referrals_.empty() && listed_referrals_.empty()) return std::nullopt;
+  Location target = location;
+  int count = 0;
+  while (count < kMaxSubstitutionCount && apply_first_referral(target)) ++count;
+  return count > 0 ? std::optional{std::move(target)} : std::nullopt;
 }
 
 uint32_t ReferralTable::find_group_index(const Location& location) {
-  if (referrals_.empty() && listed_referrals_.empty()) return location.base.group_index;
-  Location target = location;
-  apply_known_referrals(target);
-  return target.base.group_index;
+  const std::optional<Location> target = find_referred_location(location);
+  return (target ? *target : location).base.group_index;
 }
 
 bool ReferralTable::remove_referrals(Location location) {

@@ -29,8 +29,8 @@ class ReferralTable {
  public:
   explicit ReferralTable(GroupSet& groups) : groups_(groups) {}
 
-  /// Replaces each prefix of `location` that is a known referral.
-  void apply_known_referrals(Location& location);
+  /// `location` with each prefix replaced that is a known referral, or nothing if it has none.
+  [[nodiscard]] std::optional<Location> find_referred_location(const Location& location);
   /// The group to which that leads.
   [[nodiscard]] uint32_t find_group_index(const Location& location);
   /// Records where `referral` leads, and starts connecting to that group. `caller` may look up

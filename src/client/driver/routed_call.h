@@ -38,15 +38,19 @@ class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
     return std::max(timeout - (now - start_time_), Timeout{1});
   }
 
+  /// Of the latest attempt.
+  [[nodiscard]] const Location& get_location() const {
+    return referred_location_ ? *referred_location_ : parameters_.location;
+  }
+
   void start_attempt(TimePoint now) {
-    location_ = parameters_.location;
-    driver_.referrals.apply_known_referrals(location_);
-    driver_.get_core(location_.base.group_index).execute(now, [&](CoreState& core) {
+    referred_location_ = driver_.referrals.find_referred_location(parameters_.location);
+    driver_.get_core(get_location().base.group_index).execute(now, [&](CoreState& core) {
       const bool was_blocked =
           std::exchange(core.shared->is_caller_blocked,
                         is_caller_blocked_.value_or(core.shared->is_caller_blocked));
       is_caller_blocked_ = core.shared->is_caller_blocked;
-      parameters_.attempt(core, location_, get_remaining_timeout(now),
+      parameters_.attempt(core, get_location(), get_remaining_timeout(now),
                           [self = this->shared_from_this(), &core](Result<T> result) {
                             self->handle_result(core, std::move(result));
                           });
@@ -58,7 +62,7 @@ class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
     if (result || !is_referral(result.error()) || ++referral_count_ > kMaxReferralCount) {
       return parameters_.callback(std::move(result));
     }
-    find_referral(core, parameters_.id, get_remaining_timeout(BootClock::now()), location_,
+    find_referral(core, parameters_.id, get_remaining_timeout(BootClock::now()), get_location(),
                   parameters_.caller,
                   [self = this->shared_from_this()](const Result<Referral>& referral) {
                     self->follow_referral(referral);
@@ -72,7 +76,7 @@ class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
       return start_attempt(BootClock::now());
     }
     const Result<void> added = referral.and_then([&](const Referral& value) {
-      return driver_.referrals.add_referral(location_, value, parameters_.caller);
+      return driver_.referrals.add_referral(get_location(), value, parameters_.caller);
     });
     if (!added) return parameters_.callback(tl::make_unexpected(added.error()));
     start_attempt(BootClock::now());
@@ -81,7 +85,7 @@ class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
   Driver& driver_;
   TimePoint start_time_;
   Parameters parameters_;
-  Location location_;                      // Of the latest attempt.
+  std::optional<Location> referred_location_;
   std::optional<bool> is_caller_blocked_;  // At the first attempt.
   int referral_count_ = 0;
 };
