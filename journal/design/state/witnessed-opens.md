@@ -35,7 +35,7 @@ The desktop is the natural witness: the recall goes there anyway, and its own du
   position, which would have sent every handoff of a file with a write in flight to the log.
 
 A user's first handoff in 2 s waits for the log, which stores the visitor's row meanwhile. A longer lifetime would spare more of those, and make more
-absent clients count when a witness is lost.
+absent clients count when a witness is lost. [That wait cannot go](first-visits.md) without a cost after a restart.
 
 ## What it gains
 
