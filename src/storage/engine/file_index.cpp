@@ -1,5 +1,7 @@
 #include "storage/engine/file_index.h"
 
+#include "base/prefetch.h"
+
 namespace rangefs {
 
 void FileIndex::Directory::erase_entry(const MetadataKey& key, LinkIndex& links) {
@@ -85,23 +87,22 @@ void FileIndex::erase_row(Shard& shard, const MetadataKey& key) {
   }
 }
 
-void FileIndex::insert_extent(BufferedExtents& extents, FileId file_id, uint64_t end_offset,
+void FileIndex::insert_extent(BufferedExtents& extents, uint64_t end_offset,
                               const BufferedExtent& extent) {
   if (extent.start_offset == end_offset) return;
   std::optional<BufferedExtent> remaining_prefix;
-  auto old = extents.upper_bound({file_id, extent.start_offset});
-  while (old != extents.end() && old->first.first == file_id &&
-         old->second.start_offset < end_offset) {
+  auto old = extents.upper_bound(extent.start_offset);
+  while (old != extents.end() && old->second.start_offset < end_offset) {
     if (old->second.start_offset < extent.start_offset) remaining_prefix = old->second;
-    if (old->first.second > end_offset) {
+    if (old->first > end_offset) {
       if (old->second.data != nullptr) old->second.data += end_offset - old->second.start_offset;
       old->second.start_offset = end_offset;
       break;
     }
     old = extents.erase(old);
   }
-  if (remaining_prefix) extents.insert({{file_id, extent.start_offset}, *remaining_prefix});
-  extents.insert({{file_id, end_offset}, extent});
+  if (remaining_prefix) extents.insert({extent.start_offset, *remaining_prefix});
+  extents.insert({end_offset, extent});
 }
 
 bool FileIndex::apply_operation(const Operation& operation, LogPosition position) {
@@ -112,9 +113,9 @@ bool FileIndex::apply_operation(const Operation& operation, LogPosition position
   }
   if (operation.kind == OperationKind::kEraseRow) {
     erase_row(shard, operation.key);
-  } else {
+  } else if (const auto inode = shard.inodes.find(operation.key.id); inode != shard.inodes.end()) {
     const char* data = operation.kind == OperationKind::kWrite ? operation.bytes.data() : nullptr;
-    insert_extent(shard.buffered_extents, operation.key.id, operation.get_end_offset(),
+    insert_extent(inode->second.buffered_extents, operation.get_end_offset(),
                   {operation.offset, data, position});
   }
   return true;
@@ -125,12 +126,25 @@ void FileIndex::retire_operation(const Operation& operation, LogPosition positio
   Shard& shard = shards_[file_id % kShardCount];
   const std::lock_guard lock{shard.mutex};
   shard.retired_position = position;
-  BufferedExtents& extents = shard.buffered_extents;
-  auto extent = extents.upper_bound({file_id, operation.offset});
-  while (extent != extents.end() && extent->first.first == file_id &&
-         extent->second.start_offset < operation.get_end_offset()) {
+  const auto inode = shard.inodes.find(file_id);
+  if (inode == shard.inodes.end()) return;
+  BufferedExtents& extents = inode->second.buffered_extents;
+  auto extent = extents.upper_bound(operation.offset);
+  while (extent != extents.end() && extent->second.start_offset < operation.get_end_offset()) {
     extent = extent->second.position <= position ? extents.erase(extent) : std::next(extent);
   }
+}
+
+void FileIndex::prefetch_extents(FileId file_id, uint64_t offset) const {
+  const Shard& shard = shards_[file_id % kShardCount];
+  const std::lock_guard lock{shard.mutex};
+  const auto inode = shard.inodes.find(file_id);
+  if (inode == shard.inodes.end()) return;
+  prefetch_object(inode->second);
+  const BufferedExtents& extents = inode->second.buffered_extents;
+  if (extents.empty()) return;
+  const auto next = extents.upper_bound(offset);
+  prefetch_object(next != extents.end() ? *next : *extents.rbegin());
 }
 
 template <typename T, typename Reader>
@@ -210,9 +224,8 @@ StoreResult<ReadPlan> FileIndex::read_buffered_data(FileId file_id, uint64_t off
           return plan;
         }
         uint64_t next_offset = offset;
-        for (auto entry = shard.buffered_extents.upper_bound({file_id, offset});
-             entry != shard.buffered_extents.end() && entry->first.first == file_id &&
-             entry->second.start_offset < end_offset;
+        for (auto entry = inode.buffered_extents.upper_bound(offset);
+             entry != inode.buffered_extents.end() && entry->second.start_offset < end_offset;
              ++entry) {
           const BufferedExtent& extent = entry->second;
           position = std::max(position, extent.position);
@@ -220,7 +233,7 @@ StoreResult<ReadPlan> FileIndex::read_buffered_data(FileId file_id, uint64_t off
             plan.disk_extents.push_back({next_offset, extent.start_offset - next_offset});
             next_offset = extent.start_offset;
           }
-          const size_t length = std::min(entry->first.second, end_offset) - next_offset;
+          const size_t length = std::min(entry->first, end_offset) - next_offset;
           char* destination = output.data() + (next_offset - offset);
           if (extent.data == nullptr) {
             std::fill_n(destination, length, '\0');
@@ -245,12 +258,13 @@ std::vector<BufferedChange> FileIndex::list_buffered_changes(FileId file_id,
   std::vector<BufferedChange> changes;
   const Shard& shard = shards_[file_id % kShardCount];
   const std::lock_guard lock{shard.mutex};
-  for (auto entry = shard.buffered_extents.upper_bound({file_id, range.offset});
-       entry != shard.buffered_extents.end() && entry->first.first == file_id &&
-       entry->second.start_offset < end_offset;
-       ++entry) {
+  const auto inode = shard.inodes.find(file_id);
+  if (inode == shard.inodes.end()) return changes;
+  const BufferedExtents& extents = inode->second.buffered_extents;
+  for (auto entry = extents.upper_bound(range.offset);
+       entry != extents.end() && entry->second.start_offset < end_offset; ++entry) {
     const uint64_t start_offset = std::max(range.offset, entry->second.start_offset);
-    changes.push_back({{start_offset, std::min(end_offset, entry->first.second) - start_offset},
+    changes.push_back({{start_offset, std::min(end_offset, entry->first) - start_offset},
                        entry->second.data != nullptr,
                        entry->second.position});
   }

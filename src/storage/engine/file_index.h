@@ -41,6 +41,8 @@ class FileIndex {
   [[nodiscard]] bool apply_operation(const Operation& operation, LogPosition position);
   /// Forgets an operation on data that has reached the block pool.
   void retire_operation(const Operation& operation, LogPosition position);
+  /// Loads what a write at `offset` changes into the processor's cache.
+  void prefetch_extents(FileId file_id, uint64_t offset) const;
 
   [[nodiscard]] StoreResult<FileMetadata> get_metadata(FileId file_id) const;
   [[nodiscard]] StoreResult<DirectoryLink> find_entry(FileId directory_id,
@@ -79,32 +81,32 @@ class FileIndex {
     absl::flat_hash_map<std::string_view, Entries::const_iterator> entries_by_name;
   };
 
+  struct BufferedExtent {
+    uint64_t start_offset = 0;
+    const char* data = nullptr;  ///< Null for the zeros of a truncation or a deallocation.
+    LogPosition position = 0;
+  };
+  /// Disjoint extents by end offset.
+  using BufferedExtents = absl::btree_map<uint64_t, BufferedExtent>;
+
   struct Inode {
     FileMetadata metadata;
+    BufferedExtents buffered_extents;
     LogPosition size_position = 0;         ///< Of the last change of the size since the start.
     std::unique_ptr<Directory> directory;  ///< Present exactly for directories.
     std::unique_ptr<std::string> symlink_target;
     std::unique_ptr<ExtendedAttributes> extended_attributes;  ///< Null if there are none.
   };
 
-  struct BufferedExtent {
-    uint64_t start_offset = 0;
-    const char* data = nullptr;  ///< Null for the zeros of a truncation or a deallocation.
-    LogPosition position = 0;
-  };
-  /// Disjoint extents by file ID and end offset.
-  using BufferedExtents = absl::btree_map<std::pair<FileId, uint64_t>, BufferedExtent>;
-
   struct alignas(64) Shard {
     mutable std::mutex mutex;
     absl::node_hash_map<FileId, Inode> inodes;
-    BufferedExtents buffered_extents;
     /// Of the last retired operation. In a group, it may still be on this member alone.
     LogPosition retired_position = 0;
   };
   static constexpr size_t kShardCount = 256;
 
-  static void insert_extent(BufferedExtents& extents, FileId file_id, uint64_t end_offset,
+  static void insert_extent(BufferedExtents& extents, uint64_t end_offset,
                             const BufferedExtent& extent);
   void set_extension(Inode& inode, ExtensionRow row);
   bool put_row(Shard& shard, const MetadataKey& key, std::string_view value, LogPosition position);

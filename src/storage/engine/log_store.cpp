@@ -238,6 +238,8 @@ StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offse
   const bool has_awaited_erasures = space.awaits_erasures();
   const bool fills_hole =
       space.refuses_growth() && !reader_->has_data(file_id, {offset, data.size()});
+  // A cache miss under the mutex delays every other mutation.
+  state_.files.prefetch_extents(file_id, offset);
   Lock lock{*log_};
   auto file = check_data_change(lock, file_id);
   RANGEFS_RETURN_IF_ERROR(file);
