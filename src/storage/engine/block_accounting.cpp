@@ -49,6 +49,10 @@ const RecordIndex::Record* BlockAccounting::find_record(FileId file_id) const {
   return record != table.end() ? &record->second : nullptr;
 }
 
+void BlockAccounting::prefetch_blocks(FileId file_id, uint64_t block_index) const {
+  state_.records.prefetch_row(make_sparse_key(file_id, get_child_id(block_index)));
+}
+
 BlockAccounting::Fill BlockAccounting::plan_change(const FileMetadata& file, BlockRange range,
                                                    bool is_allocated) const {
   range.end = std::max(range.first, range.end);

@@ -12,7 +12,7 @@ namespace rangefs {
 /// deallocation covers all of it. A file with both allocated blocks and holes has a SparseFileRow,
 /// whose children are its BlockSet. For any other, `space_used` tells which of the two it has.
 ///
-/// Every call requires the log's lock.
+/// Every call except `prefetch_blocks` requires the log's lock.
 class BlockAccounting {
  public:
   /// A change of the allocation of one file.
@@ -25,6 +25,8 @@ class BlockAccounting {
   /// `state` must outlive the object.
   explicit BlockAccounting(const StoreState& state) : state_(state) {}
 
+  /// Loads what `plan_change` reads for this block into the processor's cache.
+  void prefetch_blocks(FileId file_id, uint64_t block_index) const;
   /// `range` may extend past the end of the file. For a file that is not counted yet, all blocks
   /// before the end are taken as allocated.
   [[nodiscard]] Fill plan_change(const FileMetadata& file, BlockRange range,

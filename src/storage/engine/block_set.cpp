@@ -14,7 +14,6 @@ constexpr size_t kBitmapSize = kChunkBlockCount / 8;
 /// Bounds the time to decode a row.
 constexpr size_t kMaxBoundaryCount = 128;
 
-constexpr uint64_t get_child_id(uint64_t block_index) { return block_index / kChunkBlockCount + 1; }
 constexpr uint64_t get_first_block(uint64_t child_id) { return (child_id - 1) * kChunkBlockCount; }
 
 /// Calls `visit(word_index, mask)` for the bits from `first` to `end`.
@@ -109,6 +108,8 @@ Chunk load_chunk(const BlockSet& blocks, uint64_t child_id) {
 }
 
 }  // namespace
+
+uint64_t get_child_id(uint64_t block_index) { return block_index / kChunkBlockCount + 1; }
 
 uint64_t count_members(const BlockSet& blocks, BlockRange range) {
   uint64_t count = 0;

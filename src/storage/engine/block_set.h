@@ -21,6 +21,9 @@ struct BlockSetEdit {
   uint64_t end_erased_id = 0;
 };
 
+/// Of the row for the chunk with this block.
+[[nodiscard]] uint64_t get_child_id(uint64_t block_index);
+
 /// The number of blocks of `range` that are in the set.
 [[nodiscard]] uint64_t count_members(const BlockSet& blocks, BlockRange range);
 

@@ -240,6 +240,8 @@ StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offse
       space.refuses_growth() && !reader_->has_data(file_id, {offset, data.size()});
   // A cache miss under the mutex delays every other mutation.
   state_.files.prefetch_extents(file_id, offset);
+  accounting_.prefetch_blocks(file_id, offset / kBlockSize);
+  if (call != nullptr) state_.records.prefetch_row(make_row_key<CallRecord>({call->record_id}));
   Lock lock{*log_};
   auto file = check_data_change(lock, file_id);
   RANGEFS_RETURN_IF_ERROR(file);

@@ -72,10 +72,15 @@ bool LogStoreImpl::lacks_parent(const MetadataKey& key) const {
 
 LogPosition LogStoreImpl::put_encoded_row(const MetadataKey& key, std::string_view value,
                                           bool starts_sync) {
+  // Both steps keep cache misses away from the mutex.
+  thread_local OperationWriter operations;
+  operations.clear();
+  operations.put_row(key, value);
+  state_.records.prefetch_row(key);
   Lock lock{*log_};
   if (lacks_parent(key)) return get_last_position();
-  operations_.put_row(key, value);
-  const LogPosition position = commit_operations(lock);
+  const LogPosition position =
+      lock.is_primary() ? lock.append_mutation(operations.get_bytes()) : UINT64_MAX;
   if (starts_sync) lock.request_sync();
   return position;
 }

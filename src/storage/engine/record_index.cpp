@@ -1,5 +1,6 @@
 #include "storage/engine/record_index.h"
 
+#include "base/prefetch.h"
 #include "storage/schema/table_registry.h"
 
 namespace rangefs {
@@ -8,6 +9,7 @@ bool RecordIndex::apply_operation(const Operation& operation) {
   const MetadataKey& key = operation.key;
   const bool is_put = operation.kind == OperationKind::kPutRow;
   if (is_put && !is_valid_record(key, operation.bytes)) return false;
+  const std::lock_guard lock{prefetch_mutex_};
   Table& table = tables_[key.table];
   if (key.child_id == 0) {
     if (is_put) {
@@ -25,6 +27,20 @@ bool RecordIndex::apply_operation(const Operation& operation) {
     parent->second.children.erase(key.child_id);
   }
   return true;
+}
+
+void RecordIndex::prefetch_row(const MetadataKey& key) const {
+  const std::unique_lock lock{prefetch_mutex_, std::try_to_lock};
+  if (!lock) return;
+  const Table& table = get_table(key.table);
+  const auto record = table.find(key.id);
+  if (record == table.end()) return;
+  const std::string* value = &record->second.value;
+  if (const auto& children = record->second.children; key.child_id != 0 && !children.empty()) {
+    const auto child = children.lower_bound(key.child_id);
+    value = child != children.end() ? &child->second : &children.rbegin()->second;
+  }
+  prefetch_line(reinterpret_cast<const std::byte*>(value->data()));
 }
 
 const RecordIndex::Table& RecordIndex::get_table(MetadataTable table) const {

@@ -4,11 +4,12 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "base/spinning_lock.h"
 #include "storage/migration/legacy_records.h"
 
 namespace rangefs {
 
-/// The encoded rows of the record tables, in memory. Not thread-safe.
+/// The encoded rows of the record tables, in memory. Not thread-safe, except `prefetch_row`.
 class RecordIndex {
  public:
   struct Record {
@@ -20,6 +21,9 @@ class RecordIndex {
 
   /// Returns false if a row is malformed, or is a child without a parent.
   bool apply_operation(const Operation& operation);
+  /// Loads the row of `key`, or the next child, into the processor's cache. May run at any time,
+  /// and does nothing if it would have to wait.
+  void prefetch_row(const MetadataKey& key) const;
 
   [[nodiscard]] const Table& get_table(MetadataTable table) const;
   /// Null if there is none. Ignores legacy records.
@@ -31,6 +35,7 @@ class RecordIndex {
 
  private:
   absl::btree_map<MetadataTable, Table> tables_;
+  alignas(64) mutable SpinningMutex prefetch_mutex_;  ///< Excludes changes during `prefetch_row`.
 };
 
 }  // namespace rangefs
