@@ -175,7 +175,7 @@ void advance_revocation(ServerState& server, const std::shared_ptr<Client>& clie
 
 std::vector<CurrentWait> NfsServer::list_waits(TimePoint now, Duration min_duration) const {
   std::vector<CurrentWait> waits;
-  state_->files.visit_files([&](const FileState& file) {
+  state_->files.visit_files_with_waits([&](const FileState& file) {
     for (const LockWaiter& waiter : file.lock_waiters) {
       if (now - waiter.start_time >= min_duration)
         waits.push_back(describe_lock_wait(*state_, file, waiter, now));

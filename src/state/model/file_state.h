@@ -168,7 +168,8 @@ struct FileState {
   FileId id = 0;
   uint64_t generation = 0;  ///< Set while there are holders, for the filehandle.
   std::mutex mutex;
-  bool is_removed = false;  ///< From the file table: look the file up again.
+  bool is_removed = false;            ///< From the file table: look the file up again.
+  bool is_listed_with_waits = false;  ///< In the file table.
   bool is_orphan = false;
   bool is_exempt_from_quotas = false;   ///< An orphan that no client has open or may reclaim.
   bool has_restore_mark = false;        ///< See state/recovery/restore_marks.h.
@@ -255,6 +256,7 @@ struct FileState {
   [[nodiscard]] bool is_charged_as_orphan() const {
     return !holders.empty() || grace_count > 0 || coverage;
   }
+  [[nodiscard]] bool has_waits() const { return !waits.empty() || !lock_waiters.empty(); }
   [[nodiscard]] bool is_idle() const {
     return holders.empty() && !advance_record && grace_count == 0 && !coverage &&
            parked_compounds.empty() && lock_waiters.empty() && reservations.empty() &&

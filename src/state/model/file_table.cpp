@@ -19,6 +19,7 @@ void prefetch_holders(const FileState& file) {
 
 LockedFile::~LockedFile() {
   if (!file_) return;
+  if (file_->has_waits() != file_->is_listed_with_waits) table_->update_wait_listing(*file_);
   if (file_->is_idle()) {
     table_->remove_file(*file_);
   } else if (file_->is_orphan) {
@@ -76,6 +77,17 @@ void FileTable::remove_file(FileState& file) {
   shard.files.erase(file.id);
 }
 
+void FileTable::update_wait_listing(FileState& file) {
+  file.is_listed_with_waits = file.has_waits();
+  Shard& shard = get_shard(file.id);
+  const std::scoped_lock lock{shard.mutex};
+  if (file.is_listed_with_waits) {
+    shard.file_ids_with_waits.push_back(file.id);
+  } else {
+    shard.file_ids_with_waits.erase(std::ranges::find(shard.file_ids_with_waits, file.id));
+  }
+}
+
 void FileTable::update_quota_exemption(FileState& orphan) {
   const bool is_exempt = !orphan.is_charged_as_orphan();
   if (std::exchange(orphan.is_exempt_from_quotas, is_exempt) != is_exempt) {
@@ -94,6 +106,18 @@ void FileTable::visit_files(const std::function<void(FileState&)>& visit) {
     for (const FileId file_id : file_ids) {
       if (const LockedFile file = lock_file_if_present(file_id)) visit(*file);
     }
+  }
+}
+
+void FileTable::visit_files_with_waits(const std::function<void(FileState&)>& visit) {
+  std::vector<FileId> file_ids;
+  for (Shard& shard : shards_) {
+    const std::scoped_lock lock{shard.mutex};
+    file_ids.insert(file_ids.end(), shard.file_ids_with_waits.begin(),
+                    shard.file_ids_with_waits.end());
+  }
+  for (const FileId file_id : file_ids) {
+    if (const LockedFile file = lock_file_if_present(file_id)) visit(*file);
   }
 }
 

@@ -42,6 +42,8 @@ class FileTable {
   bool defer_grace_reference(FileId file_id, const ReclaimBounds& bounds);
   /// Locks each file in turn, except those with only deferred references.
   void visit_files(const std::function<void(FileState&)>& visit);
+  /// Likewise, but only the files that have waits or lock waiters.
+  void visit_files_with_waits(const std::function<void(FileState&)>& visit);
 
  private:
   friend class LockedFile;
@@ -53,11 +55,13 @@ class FileTable {
   struct alignas(64) Shard {
     std::mutex mutex;
     boost::unordered_flat_map<FileId, std::shared_ptr<FileState>> files;
+    boost::container::small_vector<FileId, 2> file_ids_with_waits;
     boost::unordered_flat_map<FileId, DeferredGrace> deferred_files;
   };
 
   LockedFile find_and_lock(FileId file_id, bool may_create);
   void remove_file(FileState& file);
+  void update_wait_listing(FileState& file);
   void update_quota_exemption(FileState& orphan);
   Shard& get_shard(FileId file_id) { return shards_[file_id % shards_.size()]; }
 
