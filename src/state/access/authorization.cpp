@@ -139,7 +139,9 @@ void apply_client_rule(Compound& compound) {
   const ClientAccess& access = compound.connection->access;
   Credentials& caller = compound.caller;
   compound.is_user_refused = !restrict_credentials(access, caller);
-  compound.has_full_access = !compound.is_user_refused && get_root_level(access) == kWrite;
+  std::optional<AccessLevel>& root_level = compound.connection->core_state.root_level;
+  if (!root_level) root_level = get_root_level(access);
+  compound.has_full_access = !compound.is_user_refused && root_level == kWrite;
   if (compound.is_user_refused) {
     caller = {};
   } else if (const auto& mapped = access.mapped_user) {

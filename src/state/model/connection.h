@@ -72,6 +72,8 @@ class Connection {
   /// Used only by the core.
   struct CoreState {
     std::shared_ptr<Session> last_session;  ///< Accessed only while a record is delivered.
+    /// Of `access` in the root. Set by the first request, and saves each later one a cache miss.
+    std::optional<AccessLevel> root_level;
     /// Of its latest CREATE_SESSION that failed with NFS4ERR_STALE_CLIENTID, or 0.
     std::atomic<uint64_t> stale_client_id = 0;
     std::mutex mutex;  ///< Guards the fields below.

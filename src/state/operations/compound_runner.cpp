@@ -275,7 +275,9 @@ void handle_call(EventContext& context, const std::shared_ptr<Connection>& conne
   CallHeader call;
   if (!reader(call)) return connection->close_connection();
 
-  const auto compound = std::make_shared<Compound>();
+  // Not `make_shared`: the weak pointer of a timer would keep the memory until it has left the
+  // processor's cache, and another thread would free it.
+  const std::shared_ptr<Compound> compound = std::make_unique<Compound>();
   compound->context = &context;
   compound->connection = connection;
   ReplyHeader reply_header = authenticate_call(call, reader, *compound);
