@@ -79,7 +79,15 @@ std::vector<std::shared_ptr<ConnectionSet::Entry>> ConnectionSet::list_entries()
 void ConnectionSet::bind_to_thread() { own_set = this; }
 
 bool ConnectionSet::can_work_soon() const {
-  return !is_waiting() && job_count_.load(std::memory_order_relaxed) < kBacklogJobCount;
+  return !is_waiting() && !has_backlog_.load(std::memory_order_relaxed);
+}
+
+/// Requires `mutex_`.
+void ConnectionSet::set_job_count(size_t count) {
+  job_count_.store(count, std::memory_order_relaxed);
+  if (const bool has_backlog = count >= kBacklogJobCount; has_backlog != has_backlog_) {
+    has_backlog_.store(has_backlog, std::memory_order_relaxed);
+  }
 }
 
 /// Waking a loop costs more than a job, so any loop that is awake is preferred.
@@ -95,7 +103,7 @@ void ConnectionSet::push_job(std::deque<Job> ConnectionSet::*queue, Job job) {
   std::unique_lock lock(mutex_);
   (this->*queue).push_back(std::move(job));
   const size_t job_count = job_count_ + 1;
-  job_count_.store(job_count, std::memory_order_relaxed);
+  set_job_count(job_count);
   lock.unlock();
   wake_if_waiting();
   if (job_count == kOverloadJobCount) context_.reserved_set->wake_if_waiting();
@@ -111,7 +119,7 @@ bool ConnectionSet::run_jobs(std::deque<Job>& queue, const auto& is_due) {
   for (; index < count && !queue.empty() && is_due(index, queue.front()); ++index, lock.lock()) {
     const Job job = std::move(queue.front());
     queue.pop_front();
-    job_count_.store(job_count_ - 1, std::memory_order_relaxed);
+    set_job_count(job_count_ - 1);
     lock.unlock();
     job();
   }
@@ -276,7 +284,7 @@ bool ConnectionSet::run_queued_jobs(size_t write_count, TimePoint overdue_time) 
 }
 
 bool ConnectionSet::write_from_backlog() {
-  return job_count_.load(std::memory_order_relaxed) >= kBacklogJobCount &&
+  return has_backlog_.load(std::memory_order_relaxed) &&
          run_jobs(write_queue_, [](size_t index, const auto&) { return index == 0; });
 }
 

@@ -85,6 +85,7 @@ class ConnectionSet final : public ConnectionScheduler {
   void push_job(std::deque<Job> ConnectionSet::*queue, Job job);
   template <typename Job>
   bool run_jobs(std::deque<Job>& queue, const auto& is_due);
+  void set_job_count(size_t count);
   void wake_if_waiting();
   bool handle_events(std::span<const epoll_event> events, InputBuffers& buffers);
   bool handle_event(Entry& entry, uint32_t events, InputBuffers& buffers);
@@ -113,6 +114,8 @@ class ConnectionSet final : public ConnectionScheduler {
   std::deque<std::function<void()>> task_queue_;
   std::vector<std::shared_ptr<Entry>> resumed_entries_;
   std::set<uint64_t> queued_hello_ids_;  ///< Their input is not watched.
+  /// Every idle loop polls this, so it has a cache line that rarely changes.
+  alignas(64) std::atomic<bool> has_backlog_ = false;
 };
 
 }  // namespace rangefs

@@ -36,7 +36,8 @@ class EventLoop {
   bool serve_if_stalled(TimePoint now, InputBuffers& buffers);
 
   const std::unique_ptr<ConnectionSet> connections_;
-  std::atomic<bool> is_stopping_ = false;
+  // Every loop reads `connections_`, so what changes has other cache lines.
+  alignas(64) std::atomic<bool> is_stopping_ = false;
   std::atomic<size_t> other_index_ = 0;  ///< Of the loop to examine next, modulo their count.
   size_t backlog_index_ = 0;             ///< The same for `write_for_other_loop`.
   std::jthread thread_;
