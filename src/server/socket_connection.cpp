@@ -6,17 +6,10 @@
 namespace rangefs {
 namespace {
 
-/// An idle connection keeps output buffers up to this capacity.
-constexpr size_t kRetainedCapacity = 1024;
 /// A transfer of fewer bytes does not keep a connection from being stalled.
 constexpr size_t kMinProgressSize = 4096;
 
 void free_buffer(std::string& buffer) { std::string{}.swap(buffer); }
-
-void clear_buffer(std::string& buffer) {
-  if (buffer.capacity() > kRetainedCapacity) free_buffer(buffer);
-  buffer.clear();
-}
 
 int64_t get_charge(size_t buffer_size) {
   return buffer_size > SocketConnection::kUnchargedSize ? static_cast<int64_t>(buffer_size) : 0;
@@ -169,13 +162,14 @@ std::string_view SocketConnection::take_output_locked() {
   if (!is_closing_ && sent_size_ < sending_.size()) {
     return std::string_view{sending_}.substr(sent_size_);
   }
-  clear_buffer(sending_);
+  // The allocator's latest block is in the processor's cache, and a retained buffer is not.
+  free_buffer(sending_);
   sent_size_ = 0;
   if (!is_closing_ && !hold_start_time_) {
     if (tls_ && !tls_->plaintext_output.empty()) {
       // Encryption fails only after a failed decryption, which disconnects.
       static_cast<void>(tls_->session.encrypt(tls_->plaintext_output, output_));
-      clear_buffer(tls_->plaintext_output);
+      free_buffer(tls_->plaintext_output);
     }
     if (!output_.empty()) sending_.swap(output_);
   }
