@@ -162,9 +162,7 @@ void bound_lock_request(Compound& compound, FileState& file, Holder& holder, std
     widen_bounds(server, file, holder, {}, /*is_delegated=*/false);
     return retain_bounds(server, file, holder);
   }
-  // A delegation keeps the whole file in grace anyway, so the unlock or the timer is early enough.
-  if (!state.is_retained && state.bounds.is_unbounded() && file.delegations.is_empty() &&
-      is_trim_cheap(file, holder)) {
+  if (!state.is_retained && state.bounds.is_unbounded() && is_trim_cheap(file, holder)) {
     trim_bounds(server, file, holder, range);
   } else {
     widen_bounds(server, file, holder, range, /*is_delegated=*/false);
