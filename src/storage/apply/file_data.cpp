@@ -417,7 +417,6 @@ SharedBlockMap FileData::find_published_map(FileId file_id) const {
   static const SharedBlockMap empty_map = std::make_shared<BlockMap>();
   const Shard& shard = published_shards_[file_id % published_shards_.size()];
   const std::lock_guard lock{shard.mutex};
-  shard.maps.prefetch(file_id);
   const auto entry = shard.maps.find(file_id);
   return entry == shard.maps.end() ? empty_map : entry->second;
 }

@@ -151,7 +151,6 @@ template <typename T, typename Reader>
 StoreResult<T> FileIndex::read_inode(FileId file_id, const Reader& reader) const {
   const Shard& shard = shards_[file_id % kShardCount];
   const std::lock_guard lock{shard.mutex};
-  shard.inodes.prefetch(file_id);  // Overlaps the cache misses on the control bytes and the slot.
   const auto inode = shard.inodes.find(file_id);
   if (inode == shard.inodes.end()) return tl::make_unexpected(StoreError::kStale);
   return reader(shard, inode->second);
@@ -166,7 +165,6 @@ StoreResult<DirectoryLink> FileIndex::find_entry(FileId directory_id, std::strin
   return read_inode<DirectoryLink>(
       directory_id, [&](const Shard&, const Inode& inode) -> StoreResult<DirectoryLink> {
         if (!inode.directory) return tl::make_unexpected(StoreError::kNotDirectory);
-        inode.directory->entries_by_name.prefetch(name);
         const auto entry = inode.directory->entries_by_name.find(name);
         if (entry == inode.directory->entries_by_name.end()) {
           return tl::make_unexpected(StoreError::kNotFound);
