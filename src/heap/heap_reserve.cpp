@@ -16,7 +16,10 @@
 #include "base/scheduling.h"
 
 // All threads and all sizes share one pool of free pages, any run of which may be split.
-const char* malloc_conf = "narenas:1,oversize_threshold:0,lg_extent_max_active_fit:63";
+// jemalloc reads a new page of metadata before it writes it. The second fault of such a page
+// interrupts every event loop to flush its TLB, so the metadata has huge pages.
+const char* malloc_conf =
+    "narenas:1,oversize_threshold:0,lg_extent_max_active_fit:63,metadata_thp:always";
 
 namespace rangefs {
 namespace {
