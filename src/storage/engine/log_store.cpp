@@ -12,12 +12,6 @@ constexpr uint32_t kRootMode = 01777;
 constexpr size_t kSnapshotThreadCount = 4;
 constexpr size_t kMaxEarlyCopySize = 64 << 10;
 
-LogPosition append_operations(LogWriter::Lock& lock, OperationWriter& operations,
-                              const CallRecord* call) {
-  if (call != nullptr) operations.put_value(make_row_key<CallRecord>({call->record_id}), *call);
-  return lock.is_primary() ? lock.append_mutation(operations.get_bytes()) : UINT64_MAX;
-}
-
 }  // namespace
 
 IoResult<std::unique_ptr<LogStore>> LogStore::open(std::shared_ptr<Disk> disk,
@@ -137,6 +131,12 @@ Timestamp LogStoreImpl::get_current_time() const {
   timespec now{};
   clock_gettime(CLOCK_REALTIME, &now);
   return {now.tv_sec, static_cast<uint32_t>(now.tv_nsec)};
+}
+
+LogPosition LogStoreImpl::append_operations(Lock& lock, OperationWriter& operations,
+                                            const CallRecord* call) {
+  if (call != nullptr) operations.put_value(make_row_key<CallRecord>({call->record_id}), *call);
+  return lock.is_primary() ? lock.append_mutation(operations.get_bytes()) : UINT64_MAX;
 }
 
 LogPosition LogStoreImpl::commit_operations(Lock& lock, const CallRecord* call) {

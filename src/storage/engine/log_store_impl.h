@@ -243,8 +243,11 @@ class LogStoreImpl final : public LogStore {
   [[nodiscard]] StoreResult<void> check_last_space(const Lock& lock) const;
   /// For a new name, or larger extended attributes.
   [[nodiscard]] StoreResult<void> check_space_for_rows() const;
-  /// Logs and clears `operations_`. Returns a position that never becomes durable if the store
-  /// does not accept mutations.
+  /// Logs `operations`. Returns a position that never becomes durable if the store does not accept
+  /// mutations.
+  static LogPosition append_operations(Lock& lock, OperationWriter& operations,
+                                       const CallRecord* call = nullptr);
+  /// Likewise for `operations_`, which it clears.
   LogPosition commit_operations(Lock& lock, const CallRecord* call = nullptr);
   /// Marks `metadata` as changed by the next mutation.
   static void mark_changed(const Lock& lock, Timestamp now, FileMetadata& metadata);

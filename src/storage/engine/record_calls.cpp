@@ -79,8 +79,7 @@ LogPosition LogStoreImpl::put_encoded_row(const MetadataKey& key, std::string_vi
   state_.records.prefetch_row(key);
   Lock lock{*log_};
   if (lacks_parent(key)) return get_last_position();
-  const LogPosition position =
-      lock.is_primary() ? lock.append_mutation(operations.get_bytes()) : UINT64_MAX;
+  const LogPosition position = append_operations(lock, operations);
   if (starts_sync) lock.request_sync();
   return position;
 }
