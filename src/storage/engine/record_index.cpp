@@ -40,6 +40,7 @@ void RecordIndex::prefetch_row(const MetadataKey& key) const {
     const auto child = children.lower_bound(key.child_id);
     value = child != children.end() ? &child->second : &children.rbegin()->second;
   }
+  prefetch_object(*value);
   prefetch_line(reinterpret_cast<const std::byte*>(value->data()));
 }
 

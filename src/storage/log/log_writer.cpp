@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "base/scheduling.h"
 #include "base/spinning_lock.h"
 
@@ -28,6 +29,7 @@ static_assert(kMinStandaloneIndex == 2 * kFirstIndexCount);
 
 LogWriter::Lock::Lock(LogWriter& log) : log_(log), guard_(log.mutex_, std::defer_lock) {
   lock_with_spinning(guard_);
+  log_.prefetch_mutation_state();
 }
 
 LogWriter::Lock::~Lock() {
@@ -173,6 +175,20 @@ void LogWriter::open_frame(size_t payload_size) {
   progress_.end_offset += kBlockSize;
 }
 
+// The previous holder of the mutex has these cache lines. One after another, their transfers would
+// take as long as the rest of a small mutation.
+void LogWriter::prefetch_mutation_state() const {
+  constexpr size_t kSmallMutationSize = 128;
+  if (next_output_ != nullptr) prefetch_region({next_output_, kSmallMutationSize});
+  prefetch_object(last_position_);
+  prefetch_object(progress_);
+  prefetch_object(last_cursor_);
+  prefetch_object(epochs_);
+  prefetch_object(buffer_used_size_);
+  prefetch_object(unwritten_frames_);
+  prefetch_object(requested_position_);
+}
+
 char* LogWriter::extend_open_frame(Lock& lock, size_t size) {
   const auto get_frame_end = [&] {
     const Frame& frame = unwritten_frames_.back();
@@ -189,6 +205,7 @@ char* LogWriter::extend_open_frame(Lock& lock, size_t size) {
   lock.wakes_commit_thread_ |= frame.payload_size >= kMaxDelayedSize && !unsynced_frame_;
   buffer_used_size_ += frame.get_end_offset() - progress_.end_offset;
   progress_.end_offset = frame.get_end_offset();
+  next_output_ = reinterpret_cast<const std::byte*>(output + size);
   return output;
 }
 

@@ -158,6 +158,7 @@ class LogWriter {
   }
   [[nodiscard]] uint64_t compute_write_headroom() const;
   [[nodiscard]] bool is_writable() const { return compute_write_headroom() > 0; }
+  void prefetch_mutation_state() const;
   char* extend_open_frame(Lock& lock, size_t size);
   void open_frame(size_t payload_size);
   void advance_last_cursor(const LogCursor& cursor);
@@ -195,6 +196,8 @@ class LogWriter {
   PositionSignal stream_signal_;  ///< How far the log should be sent to standbys.
 
   alignas(64) std::mutex mutex_;
+  /// Where the next mutation probably goes. Only for a prefetch, so it may dangle.
+  const std::byte* next_output_ = nullptr;
   alignas(64) bool is_primary_ = false;  // Threads that spin take the mutex's cache line.
   bool is_stopping_ = false;
   bool is_stopped_ = false;
