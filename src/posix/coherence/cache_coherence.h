@@ -60,6 +60,9 @@ class CacheCoherence {
                     const std::shared_ptr<CompletionGroup>& size_waiter = nullptr);
   /// Whether a grant must wait even though no other client can have held its lock.
   [[nodiscard]] bool has_pending_update();
+  /// Whether all changes that the open file's server has reported are applied. False if it reports
+  /// none.
+  [[nodiscard]] bool are_pages_current(const Inode& inode);
 
   struct Opener {
     pid_t process_id = 0;
@@ -113,6 +116,8 @@ class CacheCoherence {
     bool has_stale_pages = false;
     Duration timeout = std::chrono::milliseconds{10};
     bool has_waiting_writer = false;
+    bool keeps_locked_pages = false;  ///< See `find_current_locked_ranges`.
+    uint64_t listed_size = 0;
     TimePoint creation_time{};  ///< Set when it starts to run.
   };
   /// Of a local truncation that began after an update.
@@ -132,9 +137,11 @@ class CacheCoherence {
     bool is_awaiting_inode_lock = false;
     Duration first_attempt_duration{};
     bool is_monitored = false;
+    bool has_started_raise = false;
     bool has_extra_refresh = false;              ///< One from `monitor_update` is pending.
     std::optional<uint64_t> bypassed_read_id{};  ///< Of the last drop from `monitor_update`.
     TruncationState truncation_state = TruncationState::kNone;
+    std::vector<client::Range> kept_ranges{};  ///< Set before the first attempt.
   };
   using UpdatePointer = std::shared_ptr<RunningUpdate>;
   /// The open files of one replica group, and its rounds, of which one runs at a time.
@@ -143,6 +150,8 @@ class CacheCoherence {
     absl::flat_hash_map<std::string, OpenFile> files;  ///< By filehandle.
     /// From `mark_size_stale`, each with its file's refresh count at that time.
     absl::flat_hash_map<std::string, uint64_t> stale_filehandles;
+    /// From `invalidate_size`. The next round that gets an answer makes them stale.
+    absl::flat_hash_set<std::string> unknown_size_filehandles;
     uint64_t notice_count = 0;  ///< The library's, at the start of the latest round.
     /// The library's lease serial at the start of the latest list that was applied, and of the
     /// running one. A first client ID has the lease without a list.
@@ -150,8 +159,10 @@ class CacheCoherence {
     std::optional<uint64_t> listed_lease_serial;
     bool is_round_running = false;
     bool is_applying_stale_sizes = false;  ///< The running round has taken `stale_filehandles`.
-    bool needs_round = false;              ///< Another one, after the running round.
-    bool needs_list = false;               ///< The next round must ask the server.
+    /// The running round spares only the locks from before it, so later grants wait for it.
+    bool is_keeping_locked_pages = false;
+    bool needs_round = false;  ///< Another one, after the running round.
+    bool needs_list = false;   ///< The next round must ask the server.
     bool is_unreachable = false;
     bool has_heartbeats = false;
     bool has_waiting_writer = false;  ///< For the acknowledgement of the running round.
@@ -184,6 +195,10 @@ class CacheCoherence {
   void await_round(Group& group, bool needs_list, const auto& make_waiter);
   /// Keeps the waiter's grant until the group answers, if the locker can read one of its files.
   void await_unreachable_group(uint32_t group_index, const Waiter& waiter);
+  /// If the file's group is unreachable and the file is not open for writing, gives the kernel a
+  /// size past every offset, so that `sendfile` and mappings request their pages and wait for that
+  /// group. An append would take that size as its file position.
+  bool invalidate_size(Inode& inode);
   /// The change lease ends too. No lock then waits for a timeout to find the group unreachable.
   void handle_lease_expiry(uint32_t group_index);
   void start_round(uint32_t group_index);
@@ -232,6 +247,9 @@ class CacheCoherence {
   /// Until the update has finished, applies what it can without waiting for blocked calls.
   void start_monitoring(const UpdatePointer& running);
   void monitor_update(const UpdatePointer& running);
+  /// For an update whose writer must not wait for a local truncation, fallocate or copy. Gives the
+  /// kernel the size if it has grown, and then makes the update slow.
+  void raise_size_beside_resize(const UpdatePointer& running);
   /// For an update whose refresh can be waiting for a page read, or for a task that does.
   void confirm_size_beside_reads(const UpdatePointer& running);
   /// For a server that reports no changes.

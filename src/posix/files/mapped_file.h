@@ -24,7 +24,7 @@ namespace rangefs::posix {
 /// can belong to another client's record. See journal/design/mount/mount-mmap.md. Thread-safe.
 class MappedFile {
  public:
-  /// Past this, the caller should drop the file's pages from the kernel's cache.
+  /// Past this, the caller should drop the file's oldest pages from the kernel's cache.
   static constexpr size_t kMaxCopiedBytes = size_t{64} << 20;
 
   struct Change {
@@ -48,6 +48,10 @@ class MappedFile {
                                                                 std::string_view data,
                                                                 bool includes_failures);
 
+  /// The offsets of the pages in `ranges`, which are sorted and disjoint, that have a copy.
+  [[nodiscard]] std::vector<uint64_t> list_copied_pages(std::span<const client::Range> ranges);
+  [[nodiscard]] bool has_equal_copy(uint64_t offset, std::string_view page);
+
   /// The kernel never repeats a write-back, so the copies keep a change that the server refused.
   /// Past kMaxCopiedBytes of such pages it is dropped instead, which is a loss.
   void record_failure(const Change& change);
@@ -68,7 +72,16 @@ class MappedFile {
 
   /// Call before the kernel drops the file's pages, and pass the result to `finish_invalidation`.
   [[nodiscard]] uint64_t begin_invalidation();
-  void finish_invalidation(uint64_t generation);
+  /// `kept_ranges`, which are sorted and disjoint, were not dropped.
+  void finish_invalidation(uint64_t end_serial, std::span<const client::Range> kept_ranges = {});
+
+  struct Eviction {
+    std::vector<client::Range> ranges;
+    uint64_t end_serial = 0;  ///< For `finish_invalidation`.
+  };
+  /// The pages to drop if the copies exceed half of kMaxCopiedBytes: all but the latest quarter. A
+  /// direct read into a mapping can still be filling those.
+  [[nodiscard]] std::optional<Eviction> plan_eviction();
 
   /// The opener of the latest read-only description that has read a page, and the open that serves
   /// such descriptions after a revocation. Both end at the last close. Request loop only.
@@ -81,7 +94,7 @@ class MappedFile {
  private:
   struct Page {
     std::string bytes;
-    uint64_t generation = 0;
+    uint64_t serial = 0;  ///< Increases with each page that is read.
     /// Empty, or for each byte whether a change to zero would be the kernel's, and not a store.
     std::vector<bool> is_unstable;
   };
@@ -95,7 +108,7 @@ class MappedFile {
   absl::flat_hash_map<uint64_t, Page> pages_;  ///< By offset.
   /// By page offset, which bytes belong to failed changes. Each of these pages has a copy.
   absl::btree_map<uint64_t, std::vector<bool>> failed_bytes_;
-  uint64_t generation_ = 0;
+  uint64_t next_serial_ = 0;
   uint64_t discard_count_ = 0;
   TimePoint loss_time_ = TimePoint::min();
   absl::flat_hash_set<LossRecipient> loss_recipients_;
