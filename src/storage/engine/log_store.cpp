@@ -12,12 +12,6 @@ constexpr uint32_t kRootMode = 01777;
 constexpr size_t kSnapshotThreadCount = 4;
 constexpr size_t kMaxEarlyCopySize = 64 << 10;
 
-LogPosition append_operations(LogWriter::Lock& lock, OperationWriter& operations,
-                              const CallRecord* call) {
-  if (call != nullptr) operations.put_value(make_row_key<CallRecord>({call->record_id}), *call);
-  return lock.is_primary() ? lock.append_mutation(operations.get_bytes()) : UINT64_MAX;
-}
-
 }  // namespace
 
 IoResult<std::unique_ptr<LogStore>> LogStore::open(std::shared_ptr<Disk> disk,
@@ -139,6 +133,12 @@ Timestamp LogStoreImpl::get_current_time() const {
   return {now.tv_sec, static_cast<uint32_t>(now.tv_nsec)};
 }
 
+LogPosition LogStoreImpl::append_operations(Lock& lock, OperationWriter& operations,
+                                            const CallRecord* call) {
+  if (call != nullptr) operations.put_value(make_row_key<CallRecord>({call->record_id}), *call);
+  return lock.is_primary() ? lock.append_mutation(operations.get_bytes()) : UINT64_MAX;
+}
+
 LogPosition LogStoreImpl::commit_operations(Lock& lock, const CallRecord* call) {
   const LogPosition position = append_operations(lock, operations_, call);
   operations_.clear();
@@ -238,6 +238,10 @@ StoreResult<LogPosition> LogStoreImpl::write_file(FileId file_id, uint64_t offse
   const bool has_awaited_erasures = space.awaits_erasures();
   const bool fills_hole =
       space.refuses_growth() && !reader_->has_data(file_id, {offset, data.size()});
+  // A cache miss under the mutex delays every other mutation.
+  state_.files.prefetch_extents(file_id, offset);
+  accounting_.prefetch_blocks(file_id, offset / kBlockSize);
+  if (call != nullptr) state_.records.prefetch_row(make_row_key<CallRecord>({call->record_id}));
   Lock lock{*log_};
   auto file = check_data_change(lock, file_id);
   RANGEFS_RETURN_IF_ERROR(file);
