@@ -66,6 +66,10 @@ struct TestClient::RecordingConnection : Connection {
     if (!reader.get_remaining().empty()) callback.op = reader.read_value<CallbackOp>();
   }
   void close_connection() override {}
+  void run_task(std::function<void()>&& task) override {
+    if (captured_task == nullptr) return task();
+    *std::exchange(captured_task, nullptr) = std::move(task);
+  }
   [[nodiscard]] bool may_queue_large_reply() const override { return !is_reply_buffer_full; }
 
   bool wait_for_reply(uint32_t xid, Duration timeout = {}) {
@@ -79,6 +83,7 @@ struct TestClient::RecordingConnection : Connection {
   std::map<uint32_t, std::string> replies;
   std::vector<ReceivedCallback> callbacks;
   bool is_reply_buffer_full = false;
+  std::function<void()>* captured_task = nullptr;
 };
 
 TestClient::TestClient(ProtocolTest& test, std::string owner, uint32_t uid)
@@ -90,6 +95,10 @@ TestClient::TestClient(ProtocolTest& test, std::string owner, uint32_t uid)
 }
 
 void TestClient::fill_reply_buffer() { connection_->is_reply_buffer_full = true; }
+
+void TestClient::capture_next_task(std::function<void()>& task) {
+  connection_->captured_task = &task;
+}
 
 void TestClient::replace_connection() {
   if (connection_) test_.server->handle_disconnect(connection_);

@@ -60,6 +60,8 @@ class TestClient {
   void complete_reclaims();
   /// Its connection then has no room for a large reply.
   void fill_reply_buffer();
+  /// The next `Connection::run_task` stores its task in `task` instead of running it.
+  void capture_next_task(std::function<void()>& task);
   void set_next_xid(uint32_t xid) { last_xid_ = xid - 1; }
 
   template <typename... Args>

@@ -23,7 +23,13 @@ NfsResult<LogPosition> queue_if_blocked(Compound& compound, Store& store,
   const MemoryUse use =
       compound.get_client().is_resending_writes() ? MemoryUse::kRunning : MemoryUse::kQueuedWrite;
   if (!try_reserve_for_wait(compound, use)) return Failure{Status::kDelay};
-  store.queue_write(compound.progress.write_ticket, byte_count, make_wake_callback(compound));
+  // While the queue is not empty, every write passes through it. Retries on the store's one thread
+  // would limit them all to that thread's rate. `wake` keeps the connection alive.
+  store.queue_write(
+      compound.progress.write_ticket, byte_count,
+      [connection = compound.connection.get(), wake = make_wake_callback(compound)]() mutable {
+        connection->run_task(std::move(wake));
+      });
   return Failure{kSuspended};
 }
 
