@@ -99,6 +99,13 @@ WriteFence::PendingMutation* WriteFence::find_guarded_mutation(const EndingLocks
   const bool may_hide_loss =
       !locks.owner && core.last_release_time >= core.session.get_lease().get_deadline();
   if (!may_hide_loss && !has_lock_in(locks, {})) return nullptr;
+  // Without this test, each unlock of a mount would visit the writes of all its other processes.
+  if (!core.final_error && core.session.is_lease_valid() &&
+      core.shared->indirectly_guarded_count == 0 &&
+      mutations_.begin()->first > last_widened_serial_ &&
+      locks.file->locks.visit_contents([](auto& contents) { return contents.change_count == 0; })) {
+    return nullptr;
+  }
   const auto get_required_guards = [&](const PendingMutation& mutation) {
     if (core.final_error) return Guards::kNone;  // A shutdown ends the locks of all threads.
     if (!core.session.is_lease_valid()) return Guards::kExpired;
@@ -127,6 +134,7 @@ void WriteFence::call_after_guarded_mutations(const EndingLocks& locks,
 }
 
 void WriteFence::widen_guards(uint32_t process_id) {
+  last_widened_serial_ = last_serial_;
   for (auto& [serial, mutation] : mutations_) {
     mutation.revoked_process_ids.push_back(process_id);
     set_guards(mutation, std::max(mutation.guards, Guards::kRevoked));

@@ -129,6 +129,7 @@ class WriteFence {
   std::atomic<size_t> holder_count_ = 0;
   std::map<uint64_t, PendingMutation> mutations_;  // By serial.
   uint64_t last_serial_ = 0;
+  uint64_t last_widened_serial_ = 0;  // No later mutation has `revoked_process_ids`.
   size_t abandoned_count_ = 0;
 };
 
