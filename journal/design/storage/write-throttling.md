@@ -1,5 +1,7 @@
 # Writes that outrun the data files
 
+The quarter speed described here was later replaced by [a fixed window](checkpoints-behind-a-backlog.md).
+
 ## Problem
 
 The close at ten times the files (200,000 requests over 10 s) stopped all stable writes for 7.9 s,
