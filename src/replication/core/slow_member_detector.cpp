@@ -191,7 +191,9 @@ void SlowMemberDetector::classify_primary(std::span<const StandbySample> standby
                          (is_network_late && !has_bulk_reads && !has_read_surge);
   const bool is_loaded = has_large_entries() || has_write_surge() || load.exceeds_baseline();
   primary_late_fraction_.add_sample(is_behind && !is_loaded ? 1 : 0, elapsed);
-  is_primary_suspect_ = is_behind || primary_late_fraction_.value > kSlowStandbyFraction ||
+  // Under load the fraction says nothing. Otherwise it tells one late sync from a slow primary.
+  is_primary_suspect_ = (is_behind && is_loaded) ||
+                        primary_late_fraction_.value > kSlowStandbyFraction ||
                         is_stalled_beyond(kSlowStandbyFraction);
   if (!is_primary_suspect_) {
     remaining_trial_duration_ -= std::min(remaining_trial_duration_, elapsed);
