@@ -148,6 +148,62 @@ TEST(PausedMemberTest, RandomPausesOfAllMembersCauseNoRemovalAndNoHandover) {
   }
 }
 
+/// The primary has seen no delay for long enough to use the shortest ResponseTimeout.
+class PausedStandbyTest : public SlowMemberTest {
+ protected:
+  void SetUp() override {
+    SlowMemberTest::SetUp();
+    group_.redelivery_milliseconds = 5;
+    group_.run_for(kQuietDuration);
+  }
+  /// Returns whether the standby was still a voter at the end of the pause.
+  bool pause_standby(Duration duration) {
+    standby_.is_paused = true;
+    group_.run_for(duration);
+    standby_.is_paused = false;
+    return is_in_sync(standby_);
+  }
+
+  static constexpr Duration kQuietDuration = 150s;
+};
+
+TEST_F(PausedStandbyTest, ItLeavesPromptlyAndTheOtherVoterCanTakeOver) {
+  standby_.is_paused = true;
+  EXPECT_LT(wait_for_removal(standby_), kDelay);
+  EXPECT_LT(group_.measure_write_stall(), kDelay);
+  EXPECT_EQ(count_state_changes(2s), 0);
+  group_.crash_node(primary_);
+  standby_.is_paused = false;
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+  EXPECT_EQ(group_.find_serving_node(), &other_standby_);
+}
+
+TEST_F(PausedStandbyTest, OnlyTheFirstOfSimilarPausesRemovesIt) {
+  EXPECT_FALSE(pause_standby(150ms));
+  EXPECT_LT(wait_for_join(standby_), kDelay);
+  for (int index = 0; index < 20; ++index) {
+    group_.run_for(5s);
+    EXPECT_TRUE(pause_standby(150ms));
+  }
+  group_.run_for(kQuietDuration);
+  EXPECT_FALSE(pause_standby(150ms));
+}
+
+TEST_F(PausedStandbyTest, AStallOfItsDiskGetsTheStandbyTimeout) {
+  standby_.is_disk_stalled = true;
+  EXPECT_GT(wait_for_removal(standby_), 300ms);
+}
+
+TEST_F(PausedStandbyTest, APauseOfOtherMembersTooRemovesNobody) {
+  for (Node* node : {&other_standby_, &primary_}) {
+    node->is_paused = standby_.is_paused = true;
+    group_.run_for(150ms);
+    node->is_paused = false;
+    EXPECT_TRUE(pause_standby(60ms));
+    EXPECT_EQ(count_state_changes(kQuietDuration), 0);
+  }
+}
+
 TEST_F(SlowMemberTest, StandbysThatAreLateInTurnStayInSync) {
   for (int step = 0; step < 100; ++step) {
     // Three turns in a row would make a standby slow.

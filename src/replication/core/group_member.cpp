@@ -28,6 +28,9 @@ GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
   if (is_process_rolled_back_) return {};
   const GroupTiming& timing = view_.options.timing;
   if (now - timer_run_time_ > timing.standby_timeout / 2) view_.resume_time = now;
+  if (primary_) {
+    primary_->standbys.record_timer_delay(now - timer_run_time_ - timing.get_timer_interval(), now);
+  }
   timer_run_time_ = now;
   // Candidates wait for these.
   const auto get_vote = [&] {
@@ -59,6 +62,14 @@ GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
   }
   if (now >= next_heartbeat_time_) effects.heartbeats = make_heartbeats(now);
   return effects;
+}
+
+Duration GroupMember::get_timer_interval() const {
+  const bool is_commit_pending =
+      may_remove_standby() &&
+      primary_->commits.get_positions().with_local_disk < view_.disk.tail.position;
+  const GroupTiming& timing = view_.options.timing;
+  return is_commit_pending ? timing.get_probe_interval() : timing.get_timer_interval();
 }
 
 void GroupMember::update_disk(const DiskState& disk, TimePoint now) {
@@ -96,6 +107,7 @@ void GroupMember::update_progress() {
 }
 
 std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
+  heartbeat_time_ = now;
   next_heartbeat_time_ = now + view_.options.timing.get_heartbeat_interval();
   Heartbeat heartbeat{.sender = view_.options.name,
                       .process_id = view_.options.process_id,
@@ -114,6 +126,7 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
                       .progress = view_.progress};
   promise_.fill_heartbeat(heartbeat);
   if (primary_) {
+    primary_->standbys.record_sent_heartbeats(now);
     heartbeat.slow_members = list_slow_standbys(now);
     heartbeat.lags = list_lags(now);
   } else if (now < slow_handover_time_ + view_.options.timing.lease) {
@@ -277,6 +290,10 @@ std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
   }
   if (!commits.get_epoch_start()) return std::nullopt;
   standbys.update_targets(view_, *commits.get_epoch_start(), now);
+  if (may_remove_standby() && standbys.needs_probe(view_, now)) {
+    next_heartbeat_time_ =
+        std::min(next_heartbeat_time_, heartbeat_time_ + view_.options.timing.get_probe_interval());
+  }
   std::optional<GroupState> state = planner.plan_state(view_, standbys, commits, now);
   commits.set_planned_state(state);
   advance_commit_position(now);

@@ -48,9 +48,10 @@ class GroupMember {
   GroupMember(GroupMemberOptions options, TimePoint now);
 
   /// Runs the timers. Call it after the other mutators, except `record_acknowledgement`, and at
-  /// least once per heartbeat interval. `disk` must be current: its tail covers every entry that
+  /// least once per `get_timer_interval`. `disk` must be current: its tail covers every entry that
   /// was sent or acknowledged.
   [[nodiscard]] GroupEffects run_timers(const DiskState& disk, TimePoint now);
+  [[nodiscard]] Duration get_timer_interval() const;
 
   void receive_heartbeat(const Heartbeat& heartbeat, TimePoint now);
   void receive_exit_notice(const ExitNotice& notice, TimePoint now);
@@ -201,6 +202,10 @@ class GroupMember {
   [[nodiscard]] bool is_primary_of(Epoch epoch) const {
     return primary_ && view_.state->epoch == epoch;
   }
+  /// Whether this is a primary whose commits would continue without an unresponsive standby.
+  [[nodiscard]] bool may_remove_standby() const {
+    return may_serve() && view_.options.commits_on_all && view_.state->in_sync.size() > 2;
+  }
   void advance_commit_position(TimePoint now) {
     primary_->commits.advance_position(view_, primary_->standbys, now);
   }
@@ -216,6 +221,7 @@ class GroupMember {
   TimePoint slow_handover_time_ = TimePoint::min();
   std::optional<SwitchoverPolicy::Decision> handover_;
   uint64_t heartbeat_sequence_ = 0;
+  TimePoint heartbeat_time_;
   TimePoint next_heartbeat_time_;
   TimePoint timer_run_time_;
 };

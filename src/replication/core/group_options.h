@@ -31,6 +31,9 @@ struct GroupTiming {
   [[nodiscard]] Duration get_heartbeat_interval() const {
     return std::min(standby_timeout / 8, lease / 16);
   }
+  [[nodiscard]] Duration get_timer_interval() const { return get_heartbeat_interval() / 4; }
+  /// Replaces that while a commit waits. A standby that trails for this long gets a heartbeat.
+  [[nodiscard]] Duration get_probe_interval() const { return get_heartbeat_interval() / 16; }
   /// The unit of the timeouts for disks, streams and etcd, which a short lease does not make
   /// faster.
   [[nodiscard]] Duration get_stall_timeout() const {

@@ -10,8 +10,10 @@ constexpr Duration kMaxPositionRecordInterval = std::chrono::minutes{10};
 
 /// Under commit on a majority, a slow voter delays nothing, and still covers the failure of
 /// another.
-bool delays_commits(const GroupView& view, const StandbyTable& standbys, const std::string& name) {
-  return view.options.commits_on_all && standbys.get_detector().is_standby_slow(name);
+bool delays_commits(const GroupView& view, const StandbyTable& standbys, const Replica& replica,
+                    TimePoint now) {
+  return view.options.commits_on_all && (standbys.get_detector().is_standby_slow(replica.name) ||
+                                         standbys.is_unresponsive(view, replica, now));
 }
 
 bool is_eligible(const GroupView& view, const StandbyTable& standbys, const Replica& replica,
@@ -27,7 +29,7 @@ bool has_caught_up(const GroupView& view, const StandbyTable& standbys, const Re
   if (now >= standby.lease_expiry || standby.last_lag >= view.options.timing.standby_timeout / 2) {
     return false;
   }
-  return !delays_commits(view, standbys, replica.name) ||
+  return !delays_commits(view, standbys, replica, now) ||
          std::ranges::none_of(view.state->in_sync, [&](const Replica& other) {
            return standbys.is_healthy(view, other, now);
          });
@@ -60,7 +62,7 @@ std::vector<Replica> select_in_sync_set(const GroupView& view, const StandbyTabl
   if (view.state->commits_on_majority && !view.etcd.accepts_writes()) return current;
   const auto is_fast = [&](const Replica& replica) {
     return standbys.is_healthy(view, replica, now) && view.is_configured(replica.name) &&
-           !delays_commits(view, standbys, replica.name);
+           !delays_commits(view, standbys, replica, now);
   };
   const bool needs_slow_standby = std::ranges::none_of(current, is_fast);
   std::vector<Replica> in_sync;

@@ -1,11 +1,22 @@
 #include "replication/core/standby_table.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace rangefs {
+namespace {
+
+bool is_trailing(const GroupView& view, const StandbyTable::Standby& standby, TimePoint now) {
+  return standby.acknowledged_position < standby.target_position &&
+         now - standby.target_time >= view.options.timing.get_probe_interval();
+}
+
+}  // namespace
 
 StandbyTable::StandbyTable(const GroupView& view, TimePoint now)
-    : detector_(view.options.timing.lag_tolerance, now) {
+    : detector_(view.options.timing.lag_tolerance, now),
+      response_timeout_(view.options.timing, now),
+      standby_timeout_(view.options.timing.standby_timeout) {
   for (const Replica& replica : view.state->in_sync) {
     if (replica.name != view.options.name) find_or_reset_standby(replica, now);
   }
@@ -19,6 +30,7 @@ void StandbyTable::record_acknowledgement(const Replica& replica, uint64_t posit
   }
   standby.acknowledged_position = position;
   standby.has_stream_failed = false;
+  record_response(standby, now);
   std::vector<uint64_t> positions;
   positions.reserve(standbys_.size());
   for (const auto& [name, entry] : standbys_) positions.push_back(entry.acknowledged_position);
@@ -30,7 +42,32 @@ bool StandbyTable::record_lease(const Replica& replica, TimePoint lease_expiry, 
   if (lease_expiry <= standby.lease_expiry) return false;
   standby.lease_expiry = lease_expiry;
   standby.lease_renewal_time = now;
+  record_response(standby, now);
   return true;
+}
+
+void StandbyTable::record_sent_heartbeats(TimePoint now) {
+  for (auto& [name, standby] : standbys_) standby.probe_time = standby.probe_time.value_or(now);
+}
+
+void StandbyTable::record_response(Standby& standby, TimePoint now) {
+  const Duration delay = now - std::exchange(standby.probe_time, std::nullopt).value_or(now);
+  response_time_ = now;
+  // A longer silence is a failure under any timeout.
+  if (delay < standby_timeout_) response_timeout_.record_delay(delay, now);
+}
+
+bool StandbyTable::needs_probe(const GroupView& view, TimePoint now) const {
+  return std::ranges::any_of(view.state->in_sync, [&](const Replica& voter) {
+    return is_healthy(view, voter, now) && is_trailing(view, *find_standby(voter), now);
+  });
+}
+
+bool StandbyTable::is_unresponsive(const GroupView& view, const Replica& replica,
+                                   TimePoint now) const {
+  const Standby* standby = find_standby(replica);
+  return standby != nullptr && standby->probe_time && is_trailing(view, *standby, now) &&
+         response_time_ - *standby->probe_time >= response_timeout_.get_timeout(now);
 }
 
 void StandbyTable::drop_lease(const std::string& name) {

@@ -119,7 +119,7 @@ void Coordinator::advance_process_counter() {
 }
 
 void Coordinator::run_timer_thread(const std::stop_token& stop_token) {
-  const Duration interval = config_.timing.get_heartbeat_interval() / 4;
+  Duration interval = config_.timing.get_timer_interval();
   TimePoint previous_time = BootClock::now();
   Duration previous_cpu_time = get_process_cpu_time();
   while (!stop_token.stop_requested()) {
@@ -138,6 +138,8 @@ void Coordinator::run_timer_thread(const std::stop_token& stop_token) {
             channel ? channel->get_segment_counts() : SegmentCounts{}, elapsed);
       }
     });
+    const std::lock_guard lock(mutex_);
+    interval = member_.get_timer_interval();
   }
 }
 
