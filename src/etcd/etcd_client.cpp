@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <absl/time/time.h>
 #include <fmt/format.h>
 #include <httplib.h>
 
@@ -118,11 +119,30 @@ void EtcdClient::authenticate_user() {
   auth_token_ = parse_response(response).at("token");
 }
 
+void EtcdClient::compare_clocks(const std::string& endpoint, const httplib::Response& response,
+                                TimePoint request_time) {
+  absl::Time date;
+  if (!absl::ParseTime("%a, %d %b %Y %H:%M:%S GMT", response.get_header_value("Date"), &date,
+                       nullptr)) {
+    return;
+  }
+  const ClockSample sample{
+      request_time, std::chrono::sys_seconds{std::chrono::seconds{absl::ToUnixSeconds(date)}}};
+  const ClockSample previous =
+      std::exchange(clock_samples_.try_emplace(endpoint, sample).first->second, sample);
+  const Duration local_duration = BootClock::now() - previous.request_time;
+  // The header has whole seconds, and NTP changes a clock's rate by at most 0.05%.
+  has_clock_jump_ |=
+      sample.endpoint_time - previous.endpoint_time - std::chrono::seconds{1} >
+      std::chrono::ceil<std::chrono::milliseconds>(local_duration + local_duration / 1000);
+}
+
 EtcdClient::Result<EtcdClient::Entry> EtcdClient::send_request(const std::string& path,
                                                                const json& request) {
   const std::string& endpoint = options_.endpoints[endpoint_index_ % options_.endpoints.size()];
   const Duration timeout = std::clamp(2 * previous_duration_, timeout_, max_response_timeout_);
-  const absl::Cleanup record_duration = [this, start_time = BootClock::now()] {
+  const TimePoint start_time = BootClock::now();
+  const absl::Cleanup record_duration = [this, start_time] {
     previous_duration_ = BootClock::now() - start_time;
   };
   try {
@@ -132,6 +152,7 @@ EtcdClient::Result<EtcdClient::Entry> EtcdClient::send_request(const std::string
       authenticate_user();
       response = post_request(path, request, timeout);
     }
+    compare_clocks(endpoint, response, start_time);
     return parse_entry(parse_response(response));
   } catch (const std::exception& exception) {
     client_.reset();

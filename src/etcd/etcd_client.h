@@ -1,11 +1,13 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <tl/expected.hpp>
+#include <utility>
 #include <vector>
 
 #include "base/time.h"
@@ -62,10 +64,21 @@ class EtcdClient {
   /// Reads the key in a transaction that etcd refuses whenever it would refuse to write the key.
   /// Changes nothing.
   Result<Entry> probe_write(const std::string& key);
+  /// Whether, since the previous call, an endpoint's clock has advanced more than this machine's
+  /// between two responses, as after the restoration of a virtual machine with its memory. A
+  /// difference of over 2 s always shows.
+  bool take_clock_jump() { return std::exchange(has_clock_jump_, false); }
   /// Whether `error` is a refusal that only etcd's administrator can end, unlike an outage.
   static bool is_persistent_error(const std::string& error);
 
  private:
+  struct ClockSample {
+    TimePoint request_time;
+    std::chrono::sys_seconds endpoint_time;
+  };
+
+  void compare_clocks(const std::string& endpoint, const httplib::Response& response,
+                      TimePoint request_time);
   Result<Entry> send_request(const std::string& path, const nlohmann::json& request);
   /// Stores `value` if all `comparisons` hold, and then reads the key.
   Result<Entry> send_transaction(const std::string& encoded_key, const nlohmann::json& comparisons,
@@ -83,6 +96,8 @@ class EtcdClient {
   size_t endpoint_index_;
   std::unique_ptr<httplib::ClientImpl> client_;
   std::string auth_token_;
+  std::map<std::string, ClockSample> clock_samples_;  ///< By endpoint.
+  bool has_clock_jump_ = false;
 };
 
 }  // namespace rangefs

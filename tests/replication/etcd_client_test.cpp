@@ -1,6 +1,7 @@
 #include "etcd/etcd_client.h"
 
 #include <gmock/gmock.h>
+#include <httplib.h>
 
 #include <fstream>
 
@@ -62,6 +63,31 @@ TEST(EtcdClientTest, UsesTheNextEndpointAfterAFailure) {
       kTestTimeout);
   EXPECT_THAT(client.get_entry("/a").error(), HasSubstr(closed_port.get_address()));
   EXPECT_TRUE(client.get_entry("/a"));
+}
+
+TEST(EtcdClientTest, ReportsOnceThatAnEndpointsClockHasJumped) {
+  std::atomic<const char*> date = "Sun, 10 Jan 2027 23:59:59 GMT";
+  httplib::Server server;
+  server.Post(".*", [&](const httplib::Request&, httplib::Response& response) {
+    response.set_header("Date", date.load());
+    response.set_content(R"({"header": {}})", "application/json");
+  });
+  const int port = server.bind_to_any_port("127.0.0.1");
+  const std::jthread thread([&] { server.listen_after_bind(); });
+  {
+    EtcdClient client({.endpoints = {"http://127.0.0.1:" + std::to_string(port)}}, kTestTimeout);
+    const auto detects_jump = [&](const char* next_date) {
+      date = next_date;
+      EXPECT_TRUE(client.get_entry("/a"));
+      return client.take_clock_jump();
+    };
+    EXPECT_FALSE(detects_jump(date));
+    EXPECT_FALSE(detects_jump("Mon, 11 Jan 2027 00:00:00 GMT"));
+    EXPECT_TRUE(detects_jump("Mon, 11 Jan 2027 01:00:00 GMT"));
+    EXPECT_FALSE(detects_jump(date));
+    EXPECT_FALSE(detects_jump("Sun, 10 Jan 2027 00:00:00 GMT"));
+  }
+  server.stop();
 }
 
 TEST(EtcdClientTest, AuthenticatesBothSidesOverHttps) {

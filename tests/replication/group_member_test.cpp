@@ -638,6 +638,25 @@ TEST_P(GroupMemberTest, NoStaleMemberTakesOverWithARestoredStateOfTheSameEpoch) 
   EXPECT_LT(group_.measure_write_stall(), 4s);
 }
 
+TEST_P(GroupMemberTest, ARestartedMemberAndAnEmptyVoterWaitForAMemberThatMayKnowALaterState) {
+  group_.crash_node(standby_);
+  group_.run_for(2s);
+  const GroupState backup = *group_.etcd_state;
+  group_.crash_node(other_standby_);
+  group_.start_node(standby_);
+  ASSERT_LT(group_.measure_write_stall(), 3s);
+  group_.run_for(100ms);
+  for (Node* node : {&primary_, &standby_}) group_.crash_node(*node);
+  group_.run_for(100ms);
+  group_.is_etcd_restored = true;
+  group_.etcd_state = backup;
+  primary_.disk = group_.make_empty_disk();
+  for (Node* node : {&primary_, &other_standby_}) group_.start_node(*node);
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  EXPECT_THAT(group_.describe_nodes(), testing::HasSubstr("only the unreachable members [b]"));
+  EXPECT_EQ(group_.etcd_state, backup);
+}
+
 /// The parameter says whether the standby reaches the primary again before that is cut off.
 class ShortenedLeaseTest : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(CatchesUp, ShortenedLeaseTest, testing::Bool());
@@ -721,6 +740,70 @@ TEST_P(GroupMemberTest, AMemberWhoseDiskHadALaterProcessDoesNotTakeOverAlone) {
   group_.start_node(other_standby_);
   EXPECT_EQ(group_.measure_write_stall(), kNever);
   group_.start_node(primary_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(GroupMemberTest, AMemoryImageOfOneOfTwoVotersWaitsForTheOther) {
+  for (const bool is_primary : {false, true}) {
+    SCOPED_TRACE(is_primary);
+    SimulatedGroup group(std::get<0>(GetParam()), 3, std::get<1>(GetParam()));
+    group.run_for(5s);
+    Node& restored = group.nodes[is_primary ? 0 : 1];
+    Node& other_voter = group.nodes[is_primary ? 1 : 0];
+    group.crash_node(group.nodes[2]);
+    group.run_for(40s);
+    const GroupState state = *group.etcd_state;
+    const GroupMember old_memory = *restored.member;
+    SimulatedGroup::Disk old_image = restored.disk;
+    old_image.is_old_image = true;
+    ASSERT_LT(group.measure_write_stall(), 200ms);
+    ASSERT_EQ(group.etcd_state, state);
+    group.crash_node(other_voter);
+    restored.is_paused = true;
+    group.run_for(2s);
+    *restored.member = old_memory;
+    restored.disk = old_image;
+    restored.is_paused = false;
+    group.start_node(group.nodes[2]);
+    EXPECT_EQ(group.measure_write_stall(), kNever);
+    EXPECT_THAT(group.describe_nodes(), testing::HasSubstr("was suspended"));
+    if (is_primary) group.crash_node(restored);
+    for (Node& node : group.nodes) group.start_node(node);
+    EXPECT_LT(group.measure_write_stall(), 3s);
+    EXPECT_EQ(group.violation, "");
+  }
+}
+
+TEST_P(GroupMemberTest, ASuspendedStandbyTakesOverAloneOnceItHasCaughtUp) {
+  group_.crash_node(other_standby_);
+  group_.run_for(1s);
+  standby_.is_paused = true;
+  group_.run_for(2s);
+  standby_.is_paused = false;
+  group_.run_for(500ms);
+  group_.crash_node(primary_);
+  group_.start_node(other_standby_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(GroupMemberTest, ASuspendedStandbyTakesOverOnceTheOtherVoterIsReplaced) {
+  group_.crash_node(other_standby_);
+  group_.run_for(1s);
+  group_.crash_node(primary_);
+  group_.run_for(100ms);
+  standby_.member->record_suspension(group_.get_local_time(standby_));
+  group_.start_node(other_standby_);
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  primary_.disk = group_.make_empty_disk();
+  group_.start_node(primary_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(GroupMemberTest, TwoSuspendedStandbysTakeOverTogether) {
+  group_.crash_node(primary_);
+  standby_.is_paused = other_standby_.is_paused = true;
+  group_.run_for(5s);
+  standby_.is_paused = other_standby_.is_paused = false;
   EXPECT_LT(group_.measure_write_stall(), 3s);
 }
 

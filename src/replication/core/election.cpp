@@ -162,6 +162,10 @@ bool Election::lacks_recorded_commits() const {
 
 bool Election::is_log_confirmed(VoteCount::Purpose purpose) const {
   if (view_.is_state_outdated(now_)) return false;
+  // A longer log gets the claim, or the release.
+  const LogTail max_tail =
+      purpose == VoteCount::Purpose::kPromotion ? view_.disk.tail : LogTail{.epoch = UINT64_MAX};
+  if (!view_.has_suspension_witness(max_tail, now_)) return false;
   if (!view_.state->commits_on_majority)
     return view_.is_disk_verified || has_complete_witness(purpose);
   if (reaches_final_commit(view_.state->epoch - (purpose == VoteCount::Purpose::kClaim ? 0 : 1))) {
@@ -196,7 +200,8 @@ bool Election::has_complete_witness(VoteCount::Purpose purpose) const {
       has_verified_witness |= has_reported && peer->is_disk_verified;
     }
   }
-  return has_verified_witness || have_all_reported;
+  return has_verified_witness ||
+         (have_all_reported && view_.list_missing_state_witnesses(now_).empty());
 }
 
 bool Election::is_elected() const {

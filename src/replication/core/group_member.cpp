@@ -28,6 +28,7 @@ GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
   if (is_process_rolled_back_) return {};
   const GroupTiming& timing = view_.options.timing;
   if (now - timer_run_time_ > timing.standby_timeout / 2) view_.resume_time = now;
+  if (now - timer_run_time_ > timing.get_stall_timeout()) record_suspension(now);
   if (primary_) {
     primary_->standbys.record_timer_delay(now - timer_run_time_ - timing.get_timer_interval(), now);
   }
@@ -87,6 +88,7 @@ void GroupMember::update_disk(const DiskState& disk, TimePoint now) {
       view_.disk.tail.epoch == verification_target_->epoch &&
       view_.disk.durable_position >= verification_target_->position) {
     view_.is_disk_verified = true;
+    view_.suspension_time.reset();
   }
 }
 
@@ -178,6 +180,10 @@ void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
   } else if (heartbeat.sequence <= latest.sequence) {
     return;
   }
+  // A standby that was suspended waits for the answer.
+  if (primary_ && now - link.receive_time > view_.options.timing.get_stall_timeout()) {
+    next_heartbeat_time_ = now;
+  }
   link.receive_time = now;
   if (heartbeat.echo_time != latest.echo_time) {
     link.round_trip = std::max(now - heartbeat.echo_time - heartbeat.echo_delay, Duration{});
@@ -200,8 +206,9 @@ void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
   if (promise_.receive_heartbeat(view_, heartbeat, now)) {
     next_heartbeat_time_ = now;
     // This heartbeat was sent after this process started, so its tail covers every entry that an
-    // earlier process acknowledged.
-    if (!verification_target_ && heartbeat.disk.tail.epoch == view_.state->epoch) {
+    // earlier process acknowledged. The same goes for a suspension.
+    if (!verification_target_ && heartbeat.disk.tail.epoch == view_.state->epoch &&
+        heartbeat.echo_time >= view_.suspension_time.value_or(TimePoint::min())) {
       verification_target_ = heartbeat.disk.tail;
     }
   }
@@ -216,6 +223,12 @@ void GroupMember::record_later_process(TimePoint now) {
   // The later process had to end this epoch before it could commit anything.
   if (primary_) return;
   view_.is_disk_verified = false;
+  verification_target_.reset();
+  next_heartbeat_time_ = now;
+}
+
+void GroupMember::record_suspension(TimePoint now) {
+  view_.suspension_time = now;
   verification_target_.reset();
   next_heartbeat_time_ = now;
 }
@@ -278,6 +291,7 @@ void GroupMember::promote(TimePoint now) {
 
 std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
   auto& [standbys, commits, switchover, planner, history] = *primary_;
+  if (view_.has_suspension_witness(view_.disk.tail, now)) view_.suspension_time.reset();
   record_local_position(view_.state->epoch, view_.disk.tail.position, now);
   advance_commit_position(now);
   history.record_position(commits.get_committed_position(view_), now);

@@ -69,6 +69,9 @@ class GroupMember {
   void record_process_rollback();
   /// etcd shows that another process has run on this disk since this one started.
   void record_later_process(TimePoint now);
+  /// This process has not run for a while, although its clock does not show that. See
+  /// `GroupView::suspension_time`.
+  void record_suspension(TimePoint now);
   /// Following the primary would discard entries that may be committed. Lasts until a restart.
   void record_conflicting_log() { view_.has_conflicting_log = true; }
   /// The driver records each interval of its timer here.

@@ -59,6 +59,33 @@ bool GroupView::is_state_outdated(TimePoint now) const {
          });
 }
 
+std::vector<std::string> GroupView::list_missing_state_witnesses(TimePoint now) const {
+  const bool has_replaced_voter = std::ranges::any_of(state->in_sync, [&](const Replica& voter) {
+    const Heartbeat* peer = find_reachable_peer(voter.name, now);
+    return peer != nullptr && peer->disk.is_ready && !is_in_sync(voter.name, peer->disk);
+  });
+  std::vector<std::string> names;
+  std::ranges::copy_if(members, std::back_inserter(names), [&](const std::string& name) {
+    return has_replaced_voter && name != options.name && find_reachable_peer(name, now) == nullptr;
+  });
+  return names;
+}
+
+bool GroupView::has_suspension_witness(LogTail max_tail, TimePoint now) const {
+  if (!suspension_time) return true;
+  bool are_all_replaced = true;
+  for (const Replica& voter : state->in_sync) {
+    if (voter.name == options.name) continue;
+    const Heartbeat* peer = find_reachable_peer(voter.name, now);
+    const bool has_reported = peer != nullptr && peer->echo_time >= *suspension_time &&
+                              peer->disk.is_ready && !peer->is_primary;
+    const bool has_disk = has_reported && is_in_sync(voter.name, peer->disk);
+    if (has_disk && peer->disk.tail <= max_tail) return true;
+    are_all_replaced &= has_reported && !has_disk;
+  }
+  return are_all_replaced;
+}
+
 uint64_t GroupView::get_proven_commit_position(TimePoint now) const {
   // By deleting etcd's key, an administrator has chosen the longest log that is left.
   if (state->in_sync.size() < 2) return state->min_commit_position;

@@ -36,6 +36,9 @@ struct GroupView {
   /// The primary of that epoch has stepped down, and no entry after that position was committed.
   LogTail final_commit;
   TimePoint resume_time;  ///< When this process last resumed from a stall.
+  /// When this process resumed from a stall of over the stall timeout, unless it has since compared
+  /// its log with a primary's or a voter's. It may have been restored with its memory meanwhile.
+  std::optional<TimePoint> suspension_time;
 
   /// The latest heartbeat of `name`, or null unless messages currently pass in both directions.
   [[nodiscard]] const Heartbeat* find_reachable_peer(const std::string& name, TimePoint now) const;
@@ -53,6 +56,12 @@ struct GroupView {
   [[nodiscard]] bool is_in_sync(const std::string& name, const DiskState& member_disk) const;
   /// Whether this member or a reachable one has seen a later state, as after a restore of etcd.
   [[nodiscard]] bool is_state_outdated(TimePoint now) const;
+  /// The members that are unreachable, if a voter has lost its disk. That voter may have been the
+  /// only one to see a later state, which then lists one of them.
+  [[nodiscard]] std::vector<std::string> list_missing_state_witnesses(TimePoint now) const;
+  /// Whether another voter has reported a log since `suspension_time` that ends at or before
+  /// `max_tail`, or none of them has its disk any more. True without a suspension.
+  [[nodiscard]] bool has_suspension_witness(LogTail max_tail, TimePoint now) const;
   /// The highest position that `state`, this member or a reachable one knows to be committed.
   [[nodiscard]] uint64_t get_proven_commit_position(TimePoint now) const;
   /// Whether a member of `protocol_version` understands the log of this member as primary.

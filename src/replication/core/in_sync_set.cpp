@@ -60,6 +60,7 @@ std::vector<Replica> select_in_sync_set(const GroupView& view, const StandbyTabl
   const std::vector<Replica>& current = view.state->in_sync;
   // A proposal binds commits until it is settled, and a majority serves without the removal.
   if (view.state->commits_on_majority && !view.etcd.accepts_writes()) return current;
+  if (view.suspension_time) return current;
   const auto is_fast = [&](const Replica& replica) {
     return standbys.is_healthy(view, replica, now) && view.is_configured(replica.name) &&
            !delays_commits(view, standbys, replica, now);

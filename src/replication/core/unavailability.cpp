@@ -161,6 +161,21 @@ std::string explain_unavailability(const GroupView& view, const LeasePromise& pr
         "group.toml again",
         fmt::join(unconfigured, ", "));
   }
+  if (view.suspension_time && !missing.empty() && view.is_in_sync(view.options.name, view.disk)) {
+    return fmt::format(
+        "this member was suspended, and may have been restored with its memory, so the last writes "
+        "may be only on the unreachable in-sync members: [{}]; start them, with an empty data "
+        "directory if one has lost its disk",
+        fmt::join(missing, ", "));
+  }
+  if (const auto witnesses = view.list_missing_state_witnesses(now);
+      !is_primary && missing.empty() && !witnesses.empty()) {
+    return fmt::format(
+        "waiting for a primary; an in-sync member has lost its disk, so only the unreachable "
+        "members [{}] can tell whether etcd is outdated; start them, with an empty data directory "
+        "if one has lost its disk",
+        fmt::join(witnesses, ", "));
+  }
   if (std::string reason = explain_missing_votes(view, promise, missing, now);
       !is_primary && !reason.empty()) {
     return reason;

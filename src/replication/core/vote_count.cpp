@@ -35,6 +35,7 @@ VoteCount VoteCount::count_votes(const GroupView& view, const LeasePromise& prom
     ++count.reported_count;
     if (peer->is_disk_verified) ++count.verified_count;
   }
+  count.lacks_state_witness = !view.list_missing_state_witnesses(now).empty();
   return count;
 }
 
@@ -46,7 +47,7 @@ bool VoteCount::ends_earlier_epochs(const GroupState& state) const {
 bool VoteCount::covers_commits(const GroupState& state) const {
   const bool have_all_reported = reported_count + replaced_count == state.in_sync.size();
   return verified_count >= get_blocking_size(state) ||
-         (have_all_reported && ends_earlier_epochs(state));
+         (have_all_reported && ends_earlier_epochs(state) && !lacks_state_witness);
 }
 
 }  // namespace rangefs

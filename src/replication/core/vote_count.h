@@ -16,8 +16,9 @@ struct VoteCount {
   };
 
   size_t reported_count = 0;
-  size_t verified_count = 0;  ///< Of the reported ones.
-  size_t replaced_count = 0;  ///< Voters that have another disk now.
+  size_t verified_count = 0;         ///< Of the reported ones.
+  size_t replaced_count = 0;         ///< Voters that have another disk now.
+  bool lacks_state_witness = false;  ///< See `GroupView::list_missing_state_witnesses`.
 
   /// Precondition: the candidate is a voter, and its own promise has ended.
   [[nodiscard]] static VoteCount count_votes(const GroupView& view, const LeasePromise& promise,

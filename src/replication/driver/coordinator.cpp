@@ -99,7 +99,18 @@ EtcdClient::Result<void> Coordinator::check_process_counter(EtcdClient& etcd, bo
     static_cast<void>(process_counter_.advance_counter(etcd, disk_id, *reading));
   }
   if (has_later_process) return tl::make_unexpected(message);
-  return {};
+  return check_etcd_clock(etcd);
+}
+
+EtcdClient::Result<void> Coordinator::check_etcd_clock(EtcdClient& etcd) {
+  if (!etcd.take_clock_jump()) return {};
+  const std::string message = fmt::format(
+      "etcd's clock has advanced more than that of member {}, as after the restoration of a "
+      "virtual machine with its memory",
+      name_);
+  spdlog::warn("group {}: {}", config_.name, message);
+  update_member([](GroupMember& member, TimePoint now) { member.record_suspension(now); });
+  return tl::make_unexpected(message);
 }
 
 // etcd keeps every value until it is compacted. While all members are voters, a takeover compares
@@ -429,6 +440,7 @@ tl::expected<EtcdReply, std::string> Coordinator::execute_etcd_request(GroupStat
   }
   auto reply = etcd.execute_request(request);
   may_take_effect = true;
+  static_cast<void>(check_etcd_clock(etcd.get_etcd()));
   if (reply || !request.desired || !EtcdClient::is_persistent_error(reply.error())) return reply;
   // etcd applies the write that exceeds its quota, although it reports an error.
   auto current = etcd.execute_request({});

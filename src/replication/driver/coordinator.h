@@ -137,6 +137,8 @@ class Coordinator {
 
   /// Fails if etcd does, and once it has told the member of a later state of this process.
   EtcdClient::Result<void> check_process_counter(EtcdClient& etcd, bool should_advance);
+  /// Fails once it has told the member of a suspension that only etcd's clock shows.
+  EtcdClient::Result<void> check_etcd_clock(EtcdClient& etcd);
   void advance_process_counter();
   void publish_commit();
   /// Publishes the lease, and returns the positions if the store must get them.
