@@ -158,6 +158,7 @@ Duration AccessService::refresh_accounts() {
 AdminResult AccessService::reload_policy() {
   const std::lock_guard reload_lock{reload_mutex_};
   auto config = load_config_();
+  if (config && replicate_rules_) replicate_rules_(config->rule_text);
   std::unique_lock lock{mutex_};
   if (!config) {
     reload_warning_ = "the settings were not reloaded: " + config.error();
@@ -207,6 +208,11 @@ AdminResult AccessService::run_reload_command() {
 void AccessService::set_copy_waiter(CopyWaiter wait_for_copy) {
   const std::lock_guard lock{mutex_};
   wait_for_copy_ = std::move(wait_for_copy);
+}
+
+void AccessService::set_rule_replicator(RuleReplicator replicate_rules) {
+  const std::lock_guard lock{reload_mutex_};
+  replicate_rules_ = std::move(replicate_rules);
 }
 
 std::string AccessService::get_own_rule_text() const {

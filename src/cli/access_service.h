@@ -16,6 +16,7 @@ class AccessService {
  public:
   using ConfigLoader = std::function<tl::expected<ServeConfig, std::string>()>;
   using CopyWaiter = std::function<tl::expected<void, std::string>()>;
+  using RuleReplicator = std::function<void(const std::string& rule_text)>;
 
   /// Registers the command "reload". `admin` must be stopped before this object is destroyed.
   AccessService(const ServeConfig& config, ConfigLoader load_config, AdminService& admin);
@@ -35,6 +36,8 @@ class AccessService {
   /// The command "reload" then ends with `wait_for_copy`, which fails unless the shared rules
   /// survive the loss of this server.
   void set_copy_waiter(CopyWaiter wait_for_copy);
+  /// Each reload then calls `replicate_rules` before it enforces the rules.
+  void set_rule_replicator(RuleReplicator replicate_rules);
 
  private:
   AdminResult run_reload_command();
@@ -60,8 +63,9 @@ class AccessService {
   const AdminSocketPath socket_directory_;
   const std::shared_ptr<AccessControl> control_;
 
-  std::mutex reload_mutex_;   ///< Precedes `mutex_`.
-  mutable std::mutex mutex_;  ///< Guards the next members.
+  std::mutex reload_mutex_;         ///< Precedes `mutex_`.
+  RuleReplicator replicate_rules_;  ///< Under `reload_mutex_`.
+  mutable std::mutex mutex_;        ///< Guards the next members.
   AccessPolicy own_policy_;
   std::string own_rule_text_;
   ClientRules inherited_rules_;

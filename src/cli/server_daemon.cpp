@@ -179,6 +179,8 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
   };
   shared_rules_ = std::make_unique<SharedRules>(std::move(rule_options), saved_rules_);
   access_->set_copy_waiter([this] { return shared_rules_->wait_until_copied(); });
+  access_->set_rule_replicator(
+      std::bind_front(&SharedRules::replicate_own_rules, shared_rules_.get()));
   admin_->add_health_source([this](Health& health) { shared_rules_->check_health(health); });
   node_->run();
   return {};

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <future>
+
 #include "base/periodic_thread.h"
 #include "cluster/stored_rules.h"
 #include "replication/membership/json_file.h"
@@ -17,6 +19,7 @@ constexpr std::chrono::seconds kEtcdTimeout{1};
 constexpr std::chrono::milliseconds kPollInterval{1000};
 constexpr std::chrono::milliseconds kStartPollInterval{50};
 constexpr std::chrono::seconds kCopyTimeout{10};
+constexpr std::chrono::seconds kCommitTimeout{2};
 constexpr const char* kKeyPrefix = "/client-rules/";
 /// With a group's name, the key for the `time_us` of a publication that a second server has saved.
 constexpr const char* kCopyKeyPrefix = "/client-rules-copy/";
@@ -46,6 +49,7 @@ tl::expected<SavedRules, std::string> read_saved_rules(
 SharedRules::SharedRules(SharedRulesOptions options, SavedRules saved)
     : options_(std::move(options)),
       copied_rules_(saved.is_publisher ? std::nullopt : std::optional{std::string{}}),
+      last_known_(saved),
       etcd_(options_.etcd, kEtcdTimeout),
       known_(saved),
       saved_(std::move(saved)),
@@ -154,10 +158,36 @@ void SharedRules::store_own_rules(const std::string& own_rules) {
   if (!options_.is_primary() || (own_rules.empty() && !known_.is_publisher)) return;
   const RulePublication latest = make_successor(known_.own_group, options_.member_name, own_rules);
   const std::lock_guard lock{mutex_};
-  if (store_ == nullptr || latest == known_.own_group || !store_publication(*store_, latest))
+  const bool are_rules_current = own_rules == next_own_rules_.value_or(options_.get_own_rules());
+  if (store_ == nullptr || !are_rules_current || latest == known_.own_group ||
+      !store_publication(*store_, latest))
     return;
   known_.own_group = stored_ = latest;
   known_.is_publisher = true;
+}
+
+void SharedRules::replicate_own_rules(const std::string& own_rules) {
+  const bool is_primary = options_.is_primary();
+  std::unique_lock lock{mutex_};
+  next_own_rules_.reset();
+  if (!is_primary) return;
+  const bool is_stored_later = stored_.time_us > last_known_.own_group.time_us;
+  const RulePublication previous = is_stored_later ? stored_ : last_known_.own_group;
+  const RulePublication latest = make_successor(previous, options_.member_name, own_rules);
+  if (store_ == nullptr || own_rules == options_.get_own_rules() ||
+      (own_rules.empty() && previous.member != options_.member_name) ||
+      !store_publication(*store_, latest)) {
+    return;
+  }
+  stored_ = latest;
+  next_own_rules_ = own_rules;
+  const auto is_committed = std::make_shared<std::promise<void>>();
+  const std::future<void> future = is_committed->get_future();
+  store_->call_when_durable(store_->get_last_position(),
+                            [is_committed] { is_committed->set_value(); });
+  lock.unlock();
+  // A withdrawal of access must also apply in a group that cannot commit.
+  future.wait_for(kCommitTimeout);
 }
 
 tl::expected<void, std::string> SharedRules::wait_until_copied() {
@@ -186,18 +216,18 @@ std::string SharedRules::begin_update() {
   const std::lock_guard lock{mutex_};
   is_update_outdated_ = false;
   std::string own_rules = options_.get_own_rules();
+  if (next_own_rules_ == own_rules) next_own_rules_.reset();
+  own_rules = next_own_rules_.value_or(own_rules);
+  if (stored_.time_us > known_.own_group.time_us) known_.own_group = stored_;
   // Even an exchange that fails can replace the copied rules in etcd.
   if (copied_rules_ != own_rules) copied_rules_.reset();
   return own_rules;
 }
 
 Duration SharedRules::update_rules() {
+  const SavedRules previous = known_;
   const std::string own_rules = begin_update();
   const bool is_root = options_.group == options_.root_group;
-  const SavedRules previous = known_;
-  if (const std::lock_guard lock{mutex_}; stored_.time_us > known_.own_group.time_us) {
-    known_.own_group = stored_;
-  }
   auto result = exchange_rules(options_.group, known_.own_group, own_rules);
   if (result && !is_root)
     result = exchange_rules(options_.root_group, known_.root_group, own_rules);
@@ -230,6 +260,7 @@ Duration SharedRules::update_rules() {
   }
   if (result) exchange_copy_reports(own_rules);
   const std::lock_guard lock{mutex_};
+  last_known_ = known_;
   if (result && stored_.time_us != RulePublication::kUnknown &&
       stored_.time_us <= known_.own_group.time_us) {
     erase_stored_publications(*store_, std::exchange(stored_, {}).time_us + 1);

@@ -67,6 +67,9 @@ class SharedRules {
   /// lacks. `store` must stay valid until `detach_store` returns.
   void attach_store(RecoveryStore& store);
   void detach_store();
+  /// Call it before `get_own_rules` returns `own_rules`, and before they are enforced. A primary
+  /// puts them into its store, and waits up to 2 s for the commit.
+  void replicate_own_rules(const std::string& own_rules);
   /// Blocks until another server has saved this member's current rules, if they are the shared
   /// ones. Fails after a timeout.
   tl::expected<void, std::string> wait_until_copied();
@@ -75,7 +78,7 @@ class SharedRules {
  private:
   /// Returns the time until the next update.
   Duration update_rules();
-  /// Returns this member's own rules for one update.
+  /// Returns this member's own rules for one update, and adopts later ones from the store.
   std::string begin_update();
   /// Replaces `known` and the value in etcd with the latest publication of `group`.
   EtcdClient::Result<void> exchange_rules(const std::string& group, RulePublication& known,
@@ -101,6 +104,10 @@ class SharedRules {
   bool is_update_outdated_ = false;  ///< It began before `confirm_rules` failed. Under `mutex_`.
   RecoveryStore* store_ = nullptr;   ///< Under `mutex_`.
   RulePublication stored_;           ///< The latest one in `store_`. Under `mutex_`.
+  /// `known_` as of the last update. Under `mutex_`.
+  SavedRules last_known_;
+  /// From `replicate_own_rules` until `get_own_rules` returns them. Under `mutex_`.
+  std::optional<std::string> next_own_rules_;
   // Used by the thread.
   std::map<std::string, int64_t> copied_times_us_;  ///< By group: the last report sent or seen.
   EtcdClient etcd_;
