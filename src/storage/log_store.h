@@ -78,6 +78,7 @@ struct PoolSpace {
   uint64_t used_bytes = 0;
   uint64_t capacity_bytes = 0;  ///< The `used_bytes` at which this disk refuses writes.
   bool is_at_limit = false;     ///< Only `set_pool_limit` refuses writes.
+  bool is_stalled = false;      ///< The log cannot be applied until the file system has space.
 };
 
 struct StoreStatistics {

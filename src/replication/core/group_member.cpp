@@ -391,6 +391,15 @@ bool GroupMember::is_listed_as_voter() const {
          std::ranges::count(view_.state->in_sync, view_.options.name, &Replica::name) > 0;
 }
 
+bool GroupMember::is_indispensable(TimePoint now) const {
+  return is_listed_as_voter() &&
+         std::ranges::none_of(view_.state->in_sync, [&](const Replica& voter) {
+           const Heartbeat* peer = find_reachable_peer(voter.name, now);
+           return voter.name != view_.state->primary && peer != nullptr &&
+                  !peer->disk.is_pool_stalled;
+         });
+}
+
 uint64_t GroupMember::get_primary_used_bytes(TimePoint now) const {
   const Heartbeat* peer = view_.state ? find_reachable_peer(view_.state->primary, now) : nullptr;
   return peer != nullptr ? peer->disk.pool_used_bytes : UINT64_MAX;

@@ -101,6 +101,9 @@ class GroupMember {
 
   /// Whether the state names this member as a voter, with whichever disk.
   [[nodiscard]] bool is_listed_as_voter() const;
+  /// Whether this standby is a voter, and commits would not continue if it left: each other
+  /// standby among the voters is unreachable, or its block pool has stalled.
+  [[nodiscard]] bool is_indispensable(TimePoint now) const;
   /// See `DiskState::pool_used_bytes`. UINT64_MAX unless the primary is a reachable peer.
   [[nodiscard]] uint64_t get_primary_used_bytes(TimePoint now) const;
 

@@ -94,6 +94,7 @@ struct DiskState {
   /// See PoolSpace. Both are UINT64_MAX if unknown.
   uint64_t pool_used_bytes = UINT64_MAX;
   uint64_t pool_capacity_bytes = UINT64_MAX;
+  bool is_pool_stalled = false;  ///< See `PoolSpace::is_stalled`.
   /// The store does not open, and counts as empty. Its files may still be the last copy.
   bool is_damaged = false;
   std::string damaged_store_id;  ///< Empty if unknown. Not in heartbeats.

@@ -12,11 +12,16 @@ IoResult<> LogStreamReceiver::receive_rewind(LogPosition position) {
   return storage_.rewind_log(position).map([&](bool is_rewound) { can_rewind_ = is_rewound; });
 }
 
-IoResult<LogPosition> LogStreamReceiver::receive_batch(const StreamBatch& batch) {
+IoResult<LogPosition> LogStreamReceiver::receive_batch(const StreamBatch& batch,
+                                                       bool may_pass_stalled_pool) {
   LogStore& store = *storage_.get_store();
   storage_.set_lacks_snapshot_space(false);
   store.set_replicated_position(batch.commit_position);
-  return batch.bytes.empty() ? store.get_last_position() : store.append_batch(batch.bytes);
+  if (batch.bytes.empty()) return store.get_last_position();
+  if (!may_pass_stalled_pool && store.get_pool_space().is_stalled) {
+    return make_io_error(IoErrorKind::kWouldBlock, "the block pool has no space");
+  }
+  return store.append_batch(batch.bytes);
 }
 
 // A full disk cannot apply the log up to a deletion, but a snapshot skips the deleted data.

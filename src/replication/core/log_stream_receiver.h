@@ -21,8 +21,9 @@ class LogStreamReceiver {
   /// Fails only if the disk does.
   IoResult<> receive_rewind(LogPosition position);
   /// Returns the end of the log. Once that is durable, acknowledge the local durable position.
-  /// After kWouldBlock, the call can be repeated.
-  IoResult<LogPosition> receive_batch(const StreamBatch& batch);
+  /// After kWouldBlock, the call can be repeated. Only `may_pass_stalled_pool` logs a batch while
+  /// the store cannot apply the previous ones for lack of space.
+  IoResult<LogPosition> receive_batch(const StreamBatch& batch, bool may_pass_stalled_pool = false);
   /// Call it if a batch did not fit on the disk. May make the next connection skip the log.
   void record_full_disk(const GroupMember& member, TimePoint now);
 

@@ -20,14 +20,37 @@ NetError convert_error(const IoError& error) {
   return {error.kind == IoErrorKind::kNoSpace ? ENOSPC : EIO, error.message};
 }
 
+/// Decides whether a standby logs batches that its block pool has no space for. One that commits
+/// need does, once the primary has had time to refuse writes, so that locks and removals continue.
+class PoolStallPolicy {
+ public:
+  explicit PoolStallPolicy(const LogReceiver& receiver) : receiver_(receiver) {}
+
+  bool may_log_batch(const LogStore& store) {
+    if (!store.get_pool_space().is_stalled) {
+      stall_time_.reset();
+      return false;
+    }
+    const TimePoint now = BootClock::now();
+    stall_time_ = stall_time_.value_or(now);
+    return now - *stall_time_ >= receiver_.timing.get_stall_timeout() &&
+           receiver_.coordinator.wait_until(
+               {}, {}, [&](const GroupMember& member) { return member.is_indispensable(now); });
+  }
+
+ private:
+  const LogReceiver& receiver_;
+  std::optional<TimePoint> stall_time_;
+};
+
 /// Waits for room in the write buffer if necessary. Fails after `timeout`: room may depend on a
 /// later commit position, which only a new stream can bring.
 IoResult<LogPosition> append_batch(LogStreamReceiver& core, LogStore& store,
-                                   const StreamBatch& batch, Duration timeout,
-                                   const std::stop_token& stop_token) {
+                                   PoolStallPolicy& stall_policy, const StreamBatch& batch,
+                                   Duration timeout, const std::stop_token& stop_token) {
   const TimePoint deadline = BootClock::now() + timeout;
   while (true) {
-    IoResult<LogPosition> position = core.receive_batch(batch);
+    IoResult<LogPosition> position = core.receive_batch(batch, stall_policy.may_log_batch(store));
     if (position || position.error().kind != IoErrorKind::kWouldBlock) return position;
     // A full store calls back at once.
     if (store.get_statistics().is_out_of_space) {
@@ -63,6 +86,7 @@ NetResult<std::optional<LogPosition>> receive_log(const LogReceiver& receiver,
   StripedStream stream(channel);
   const std::stop_callback on_stop(stop_token, [&] { stream.shut_down(); });
   std::jthread connector;
+  PoolStallPolicy stall_policy(receiver);
   RANGEFS_RETURN_IF_ERROR(channel->send_value(PeerMessageType::kLogRequest, request, timeout));
   // One sync can cover several batches, and then needs only one acknowledgement.
   const auto acknowledged_position = std::make_shared<std::atomic<LogPosition>>(0);
@@ -80,8 +104,8 @@ NetResult<std::optional<LogPosition>> receive_log(const LogReceiver& receiver,
       connector = try_start_thread(open_further_channels, std::cref(receiver.network), hello,
                                    std::ref(stream));
     }
-    const auto position =
-        append_batch(core, store, *batch, timeout, stop_token).map_error(convert_error);
+    const auto position = append_batch(core, store, stall_policy, *batch, timeout, stop_token)
+                              .map_error(convert_error);
     RANGEFS_RETURN_IF_ERROR(position);
     receiver.coordinator.record_received_commit(batch->commit_position);
     store.call_when_durable(*position, [=, &store, is_keepalive = batch->bytes.empty()] {

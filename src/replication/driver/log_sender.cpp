@@ -38,8 +38,9 @@ void LogSender::update_pool_limit() {
     for (const Replica& replica : member.get_state()->in_sync) {
       if (replica.name == member.get_state()->primary) continue;
       const Heartbeat* peer = member.find_reachable_peer(replica.name, BootClock::now());
-      limit_bytes = std::max(limit_bytes.value_or(0),
-                             peer != nullptr ? peer->disk.pool_capacity_bytes : UINT64_MAX);
+      const DiskState disk = peer != nullptr ? peer->disk : DiskState{};
+      limit_bytes =
+          std::max(limit_bytes.value_or(0), disk.is_pool_stalled ? 0 : disk.pool_capacity_bytes);
     }
     return true;
   });

@@ -85,6 +85,7 @@ DiskState ReplicaDisk::get_state() const {
     state.is_out_of_space = store_->get_space_usage().available_bytes == 0 && !space.is_at_limit;
     state.pool_used_bytes = space.used_bytes;
     state.pool_capacity_bytes = space.capacity_bytes;
+    state.is_pool_stalled = space.is_stalled;
     state.is_standalone = !has_joined_ && !state.is_empty();
   }
   return state;

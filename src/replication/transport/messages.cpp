@@ -38,7 +38,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Replica, name, disk_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskState, is_ready, is_standalone, store_id,
                                                 disk_id, tail, durable_position, is_out_of_space,
                                                 pool_used_bytes, pool_capacity_bytes, is_damaged,
-                                                lacks_snapshot_space, expected_store_id)
+                                                lacks_snapshot_space, expected_store_id,
+                                                is_pool_stalled)
 
 void to_json(nlohmann::json& output, const GroupState& state) {
   output = {{"version", state.version},

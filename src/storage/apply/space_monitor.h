@@ -22,7 +22,7 @@ class SpaceMonitor {
   /// Takes effect at the next `refresh_space`.
   void set_pool_limit(uint64_t byte_count) { limit_bytes_ = byte_count; }
   [[nodiscard]] PoolSpace get_pool_space() const {
-    return {state_.counters.used_bytes, capacity_bytes_, is_at_limit_};
+    return {state_.counters.used_bytes, capacity_bytes_, is_at_limit_, is_stalled()};
   }
   /// Releases the reserve if `error` is kNoSpace, and otherwise stops the store unless the error is
   /// transient. Returns whether anything changed, so that the task should be tried again at once.
@@ -49,7 +49,9 @@ class SpaceMonitor {
   }
   /// Whether the pool is overcommitted until those are applied, or a checkpoint or the end of a
   /// view frees blocks; or their growth may reach the space that is kept for overwrites.
+  /// Once the store `is_stalled`, no wait helps: a primary refuses writes, and a standby may log.
   [[nodiscard]] bool must_writes_wait() const {
+    if (is_stalled()) return false;
     return get_pending_growth() > available_bytes_ || must_rows_wait() ||
            (is_overcommitted() &&
             (pending_bytes_ > 0 || !is_out_of_space_ || state_.counters.may_have_view_blocks));
