@@ -283,6 +283,12 @@ proctype run_pair(byte self; byte peer) {
 #endif
               true ->
               swap_key(key(self).epoch + 1, self, single(self) | single(peer), key(self).is_majority) }
+  /* A primary claims the next epoch for its successor, and serves until it adopts that key. */
+  :: d_step { is_primary(self) && may_swap && contains(key(self).voters, peer) ->
+              swap_key(key(self).epoch + 1, peer,
+                       (needs_all_voters && is_verified(peer) && key(self).voters == ALL ->
+                          ALL & ~single(self) : key(self).voters),
+                       key(self).is_majority) }
   /* Under commit on all, the promise of one verified voter ends the previous epoch. */
   :: d_step { is_elected && contains(key(self).voters & ~lost_disks, peer) &&
 #ifndef WITHOUT_COMPARING_LOGS
@@ -344,8 +350,9 @@ proctype run_replica(byte self) {
               final_commit = (contains(established, self) -> committed_log : 0);
               released_epochs = single(key(self).epoch);
               demote(self) }
-  :: d_step { contains(promising, self) && contains(released_epochs, key(self).epoch) &&
-              is_up(self) ->
+  :: d_step { contains(promising, self) && is_up(self) &&
+              (contains(released_epochs, key(self).epoch) ||
+               key(self).primary == self && contains(released_epochs << 1, key(self).epoch)) ->
               promising = promising & ~single(self) }
   /* The primary's copy of a lease ends no later than the standby's. */
   :: d_step { contains(promising | forgotten_leases, self) ->

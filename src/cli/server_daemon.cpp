@@ -100,6 +100,7 @@ tl::expected<void, std::string> ServerDaemon::start_group_member() {
       {.start_service = std::bind_front(&ServerDaemon::start_service, this),
        .prepare_handover = [this] { trim_reclaim_bounds(); },
        .finish_handover = [this] { service_->get_server().record_leased_directories(); },
+       .get_rule_times = [this] { return shared_rules_->get_applied_times(); },
        .stop_service =
            [this] {
              stop_service();
@@ -269,7 +270,8 @@ tl::expected<void, std::string> ServerDaemon::start_service(LogStore& store,
                                                             std::function<bool()> may_reply) {
   const std::function<bool()> has_lease = may_reply;
   if (shared_rules_) {
-    shared_rules_->confirm_rules(node_->read_etcd_entries(shared_rules_->list_keys()));
+    const auto entries = node_->read_etcd_entries(shared_rules_->list_keys());
+    shared_rules_->confirm_rules(entries, node_->get_predecessor_rule_times());
     shared_rules_->attach_store(store);
     may_reply = [this, has_lease] { return is_service_ready() && has_lease(); };
   }

@@ -127,16 +127,24 @@ std::vector<std::string> SharedRules::list_keys() const {
   return keys;
 }
 
-void SharedRules::confirm_rules(const std::optional<std::vector<EtcdClient::Entry>>& entries) {
+void SharedRules::confirm_rules(const std::optional<std::vector<EtcdClient::Entry>>& entries,
+                                const std::vector<int64_t>& predecessor_times_us) {
   const std::lock_guard lock{mutex_};
-  bool is_current = entries.has_value();
-  for (size_t index = 0; is_current && index < entries->size(); ++index) {
+  bool is_current =
+      entries || std::ranges::equal(predecessor_times_us, applied_times_us_, std::less_equal{});
+  for (size_t index = 0; entries && is_current && index < entries->size(); ++index) {
     const auto published = decode_entry((*entries)[index]);
     is_current = published && published->time_us <= applied_times_us_.at(index);
   }
   if (is_current) return;
   are_rules_known_ = false;
   is_update_outdated_ = true;
+}
+
+std::vector<int64_t> SharedRules::get_applied_times() const {
+  const std::lock_guard lock{mutex_};
+  if (!are_rules_known_) return {};
+  return {applied_times_us_.begin(), applied_times_us_.end()};
 }
 
 void SharedRules::attach_store(RecoveryStore& store) {

@@ -62,7 +62,12 @@ class SharedRules {
   [[nodiscard]] std::vector<std::string> list_keys() const;
   /// Call it before a takeover, with a read of those keys that began after the election, if one has
   /// succeeded. Unless it shows the applied rules, they are unknown until a later exchange.
-  void confirm_rules(const std::optional<std::vector<EtcdClient::Entry>>& entries);
+  /// Without the read, the `get_applied_times` of a primary that has handed over take its place:
+  /// that primary would have kept serving with those rules.
+  void confirm_rules(const std::optional<std::vector<EtcdClient::Entry>>& entries,
+                     const std::vector<int64_t>& predecessor_times_us);
+  /// The `time_us` of the applied publications. Empty unless `are_rules_known`.
+  [[nodiscard]] std::vector<int64_t> get_applied_times() const;
   /// Call it before a takeover. The previous primary may have left rules in `store` that etcd
   /// lacks. `store` must stay valid until `detach_store` returns.
   void attach_store(RecoveryStore& store);

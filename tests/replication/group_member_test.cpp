@@ -227,6 +227,28 @@ TEST_P(GroupMemberTest, SwitchesOverWithoutWaitingForTheLease) {
   EXPECT_NE(group_.find_serving_node(), &primary_);
 }
 
+TEST_P(GroupMemberTest, APrimaryServesWhileEtcdLacksTheClaimForItsSuccessor) {
+  group_.claims_before_handover = true;
+  cut_etcd();
+  group_.step_down(primary_, standby_.name);
+  group_.run_for(5s);
+  EXPECT_LT(group_.measure_write_stall(), 200ms);
+  EXPECT_EQ(group_.find_serving_node(), &primary_);
+}
+
+TEST_P(GroupMemberTest, ASuccessorNeedsNeitherEtcdNorTheLeaseAfterThePrimarysClaim) {
+  group_.claims_before_handover = true;
+  group_.step_down(primary_, standby_.name);
+  ASSERT_LT(group_.run_until([&] { return !primary_.member->get_claimed_successor().empty(); }, 1s),
+            kNever);
+  cut_etcd();
+  // The driver waits until the successor has the whole log.
+  standby_.disk.log = primary_.disk.log;
+  primary_.member->step_down(standby_.name, group_.get_local_time(primary_));
+  EXPECT_LT(group_.measure_write_stall(), 200ms);
+  EXPECT_EQ(group_.find_serving_node(), &standby_);
+}
+
 TEST_P(GroupMemberTest, RefusesASwitchoverDuringAnEtcdOutage) {
   cut_etcd();
   group_.run_for(2s);
@@ -1138,6 +1160,33 @@ TEST_P(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
   }
   EXPECT_GT(epoch_count, 4 * seed_count);
   EXPECT_GT(reduced_set_fault_count, seed_count);
+}
+
+TEST(SwitchoverScheduleTest, StaysSafeWithClaimsForASuccessorUnderRandomFaults) {
+  const uint64_t first_seed = get_environment_number("RANGEFS_FIRST_SEED", 0);
+  const uint64_t seed_count = get_environment_number("RANGEFS_SEED_COUNT", 40);
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    SCOPED_TRACE("RANGEFS_FIRST_SEED=" + std::to_string(seed));
+    SimulatedGroup group(seed, std::array{3, 3, 2, 5}[seed % 4], seed % 7 < 4);
+    FaultInjector injector(group);
+    group.claims_before_handover = true;
+    group.disorder_percent = std::array{0, 3, 15}[seed % 3];
+    for (int round = 0; round < 20; ++round) {
+      group.run_for(group.draw_below(2500) * 1ms);
+      if (Node* node = group.find_serving_node(); node != nullptr && !node->is_paused) {
+        group.step_down(*node, "");
+      }
+      group.run_for(group.draw_below(50) * 1ms);
+      injector.inject_fault();
+    }
+    injector.end_faults();
+    group.disorder_percent = 0;
+    group.run_for(4s);
+    const Duration write_stall = group.measure_write_stall();
+    SCOPED_TRACE(group.describe_nodes());
+    ASSERT_EQ(group.violation, "");
+    ASSERT_LT(write_stall, 4s);
+  }
 }
 
 TEST(RollbackScheduleTest, StaysSafeWhileOneInSyncReplicaIsComplete) {

@@ -76,7 +76,8 @@ void SimulatedGroup::crash_node(Node& node) {
 
 void SimulatedGroup::step_down(Node& node, const std::string& successor) {
   if (const auto selected = node.member->find_successor(successor, get_local_time(node))) {
-    node.member->step_down(*selected, get_local_time(node));
+    claims_before_handover ? node.member->claim_for_successor(*selected)
+                           : node.member->step_down(*selected, get_local_time(node));
     advance_node(node);
   }
 }
@@ -144,8 +145,13 @@ void SimulatedGroup::tick_node(Node& node) {
   for (const Node& peer : nodes) {
     node.member->get_packet_loss(peer.name).add_counts(node.segment_counts, kTickInterval);
   }
+  const std::string claimed_successor = node.member->get_claimed_successor();
+  if (!claimed_successor.empty() && draw_below(4) == 0) {
+    node.member->step_down(claimed_successor, get_local_time(node));
+  }
   const bool is_log_stopped =
-      stops_log_before_handover && !node.member->get_planned_successor().empty();
+      !claimed_successor.empty() ||
+      (stops_log_before_handover && !node.member->get_planned_successor().empty());
   // Only a service logs entries that an earlier version cannot read. Version 1 needs no service.
   if (node.promoted_epoch != 0 && !is_log_stopped &&
       (node.protocol_version == 1 || node.member->may_serve())) {

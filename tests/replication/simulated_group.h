@@ -96,6 +96,8 @@ class SimulatedGroup {
   uint64_t small_reply_bytes_per_tick = 0;
   /// As ReplicaNode does. Otherwise a slow primary steps down with entries in flight.
   bool stops_log_before_handover = false;
+  /// `step_down` only begins a HandoverClaim, as a switchover does.
+  bool claims_before_handover = false;
   uint64_t epoch_count = 0;  ///< How many epochs etcd has recorded.
   std::string violation;     ///< The first one.
 

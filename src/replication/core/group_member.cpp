@@ -261,6 +261,8 @@ void GroupMember::receive_etcd_reply(const EtcdReply& reply, TimePoint now) {
 
 void GroupMember::adopt_state(const GroupState& state, TimePoint now) {
   if (view_.state && !state.is_later_than(*view_.state)) return;
+  // `step_down` adopts it. Any member may learn of a state late.
+  if (primary_ && primary_->claim.record_state(state)) return begin_handover(state.primary, now);
   if (!view_.state || state.epoch != view_.state->epoch) {
     primary_.reset();
     verification_target_.reset();
@@ -290,7 +292,7 @@ void GroupMember::promote(TimePoint now) {
 }
 
 std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
-  auto& [standbys, commits, switchover, planner, history] = *primary_;
+  auto& [standbys, commits, switchover, planner, history, claim] = *primary_;
   if (view_.has_suspension_witness(view_.disk.tail, now)) view_.suspension_time.reset();
   record_local_position(view_.state->epoch, view_.disk.tail.position, now);
   advance_commit_position(now);
@@ -302,7 +304,7 @@ std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
     handover_ = decision;
     return std::nullopt;
   }
-  if (!commits.get_epoch_start()) return std::nullopt;
+  if (!commits.get_epoch_start() || claim.get_accepted_state()) return std::nullopt;
   standbys.update_targets(view_, *commits.get_epoch_start(), now);
   if (may_remove_standby() && standbys.needs_probe(view_, now)) {
     next_heartbeat_time_ =
@@ -311,6 +313,9 @@ std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
   std::optional<GroupState> state = planner.plan_state(view_, standbys, commits, now);
   commits.set_planned_state(state);
   advance_commit_position(now);
+  if (auto claimed = commits.may_serve() ? claim.plan_state(view_, standbys, now) : std::nullopt) {
+    return claimed;
+  }
   return state && commits.may_propose(view_, standbys, *state) ? state : std::nullopt;
 }
 
@@ -353,10 +358,12 @@ void GroupMember::step_down(const std::string& successor, TimePoint now) {
   if (is_established()) {
     view_.final_commit = {view_.state->epoch, get_commit_positions().with_local_disk};
   }
+  const std::optional<GroupState> claimed_state = primary_->claim.get_accepted_state();
   primary_.reset();
   // Otherwise the successor would keep this member in sync, and wait for its store to reopen.
   if (view_.disk.is_promoted) view_.disk.is_ready = false;
   release_epoch(successor, now);
+  if (claimed_state) adopt_state(*claimed_state, now);
 }
 
 void GroupMember::release_epoch(const std::string& successor, TimePoint now) {

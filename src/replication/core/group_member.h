@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "replication/core/commit_history.h"
+#include "replication/core/handover_claim.h"
 #include "replication/core/in_sync_set.h"
 #include "replication/core/lease_promise.h"
 #include "replication/core/switchover_policy.h"
@@ -115,6 +116,17 @@ class GroupMember {
   /// empty `name` selects by lowest protocol version, then free space, speed and longest log.
   [[nodiscard]] tl::expected<std::string, std::string> find_successor(const std::string& name,
                                                                       TimePoint now) const;
+  /// Makes a primary that may serve claim the next epoch for `successor`; see HandoverClaim. An
+  /// empty name ends the attempts.
+  void claim_for_successor(const std::string& successor) {
+    if (primary_) primary_->claim.set_successor(successor);
+  }
+  /// If not empty, etcd has accepted such a claim. The driver should act as for
+  /// `get_planned_successor`.
+  [[nodiscard]] std::string get_claimed_successor() const {
+    const bool is_accepted = primary_ && primary_->claim.get_accepted_state();
+    return is_accepted ? primary_->claim.get_accepted_state()->primary : std::string{};
+  }
   /// Stops serving and lets `successor` claim the next epoch at once. Does nothing on a standby.
   /// The driver must publish the new `get_lease_deadline` before it sends the next heartbeats.
   void step_down(const std::string& successor, TimePoint now);
@@ -195,6 +207,7 @@ class GroupMember {
     SwitchoverPolicy switchover;
     InSyncSetPlanner planner;
     CommitHistory history;
+    HandoverClaim claim;
   };
 
   void update_disk(const DiskState& disk, TimePoint now);

@@ -130,6 +130,12 @@ struct SegmentCounts {
   uint64_t retransmitted = 0;
 };
 
+/// What the service of a primary had applied from etcd when it handed over.
+struct HandoverRecord {
+  Epoch epoch = 0;
+  std::vector<int64_t> rule_times_us;  ///< See SharedRules.
+};
+
 /// The only control message. It may be lost, delayed, duplicated or reordered.
 struct Heartbeat {
   std::string sender;
@@ -173,6 +179,7 @@ struct Heartbeat {
   bool is_service_starting = false;
   GroupProgress progress;      ///< Of the store on `disk`.
   std::string sender_address;  ///< For a recipient whose configuration lacks the sender.
+  HandoverRecord handover;     ///< From a member that has just handed over.
 };
 
 /// The process `process_id` has served as the primary of `epoch`, and will never again reply or

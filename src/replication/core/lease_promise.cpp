@@ -52,7 +52,10 @@ void LeasePromise::accept_release(const GroupView& view, Epoch epoch, const std:
                                   TimePoint now) {
   released_epoch_ = epoch;
   successor_ = successor;
-  if (epoch == view.state->epoch) election_not_before_ = claim_not_before_ = now;
+  // The primary may have claimed the next epoch for this member. See HandoverClaim.
+  const bool is_successor =
+      epoch + 1 == view.state->epoch && view.state->primary_process_id == view.options.process_id;
+  if (epoch == view.state->epoch || is_successor) election_not_before_ = claim_not_before_ = now;
 }
 
 void LeasePromise::begin_epoch(const GroupView& view, const GroupState& state, TimePoint now) {

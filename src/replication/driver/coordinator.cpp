@@ -183,7 +183,8 @@ void Coordinator::update_member(Action action) {
     role_ = std::move(role);
     std::exchange(role_source_, {}).request_stop();
   }
-  if (!member_.get_planned_successor().empty()) role_source_.request_stop();
+  if (!member_.get_planned_successor().empty() || !member_.get_claimed_successor().empty())
+    role_source_.request_stop();
   if (effects.etcd_request) {
     etcd_request_ = std::make_shared<PendingRequest>(
         PendingRequest{std::move(*effects.etcd_request), now + config_.timing.standby_timeout});
@@ -194,6 +195,7 @@ void Coordinator::update_member(Action action) {
       heartbeat.nfs_addresses = config_.list_nfs_addresses();
       heartbeat.is_service_starting = !has_started_service(member_);
     }
+    if (now < own_handover_expiry_) heartbeat.handover = own_handover_;
     adopt_member_list(heartbeat);
     log_slow_members(heartbeat.slow_members);
     if (network_ != nullptr) network_->post_heartbeat(std::move(heartbeat));
@@ -208,6 +210,8 @@ void Coordinator::receive_heartbeat(const Heartbeat& heartbeat) {
     unsupported_members_.erase(heartbeat.sender);
     member.receive_heartbeat(heartbeat, now);
     adopt_member_list(heartbeat);
+    if (heartbeat.handover.epoch > received_handover_.epoch)
+      received_handover_ = heartbeat.handover;
   });
 }
 
@@ -496,6 +500,18 @@ void Coordinator::set_primary_store(Epoch epoch, LogStore* store) {
 
 void Coordinator::record_service_start(Epoch epoch) {
   update_member([&](GroupMember&, TimePoint) { service_epoch_ = epoch; });
+}
+
+void Coordinator::announce_handover(HandoverRecord record) {
+  const std::lock_guard lock(mutex_);
+  own_handover_ = std::move(record);
+  own_handover_expiry_ = BootClock::now() + 3 * config_.timing.get_stall_timeout();
+}
+
+std::vector<int64_t> Coordinator::get_predecessor_rule_times() {
+  const std::lock_guard lock(mutex_);
+  if (received_handover_.epoch + 1 != primary_epoch_) return {};
+  return received_handover_.rule_times_us;
 }
 
 void Coordinator::report_catch_up(const std::string& member, const SnapshotProgress* progress) {

@@ -104,6 +104,10 @@ class Coordinator {
   [[nodiscard]] bool has_started_service(const GroupMember& member) const {
     return member.may_serve() && member.get_state()->epoch == service_epoch_;
   }
+  /// The heartbeats of the next seconds carry `record`.
+  void announce_handover(HandoverRecord record);
+  /// Empty unless the primary of the previous epoch has announced them.
+  [[nodiscard]] std::vector<int64_t> get_predecessor_rule_times();
   /// Lower bounds of the last positions passed to that store. Takes no mutex.
   [[nodiscard]] CommitPositions get_commit_positions() const {
     return {published_position_, published_remote_position_};
@@ -181,6 +185,9 @@ class Coordinator {
   PeerNetwork* network_ = nullptr;
   LogStore* primary_store_ = nullptr;
   Epoch service_epoch_ = 0;
+  HandoverRecord own_handover_;
+  TimePoint own_handover_expiry_;
+  HandoverRecord received_handover_;
   Role role_;
   std::stop_source role_source_;
   std::shared_ptr<PendingRequest> etcd_request_;  ///< Null once it is answered.

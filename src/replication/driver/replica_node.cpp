@@ -312,9 +312,14 @@ IoResult<> ReplicaNode::run_primary(Epoch epoch, const std::stop_token& stop_tok
   lock.unlock();
   // `stop` waits for reads of the block pool, which may have stalled.
   coordinator_->update_member([&](GroupMember& member, TimePoint now) {
+    if (auto claimed = member.get_claimed_successor(); !claimed.empty())
+      successor = std::move(claimed);
     if (member.get_role().epoch == epoch) member.begin_handover(successor, now);
   });
-  if (is_serving && !successor.empty()) hooks_.finish_handover();
+  if (is_serving && !successor.empty()) {
+    hooks_.finish_handover();
+    coordinator_->announce_handover({epoch, hooks_.get_rule_times()});
+  }
   store.stop();
   lock.lock();
   sender_.reset();
@@ -353,6 +358,20 @@ tl::expected<std::string, std::string> ReplicaNode::switch_over(const std::strin
   return primary;
 }
 
+bool ReplicaNode::claim_for_successor(Epoch epoch, const std::string& successor, Duration timeout) {
+  coordinator_->update_member([&](GroupMember& member, TimePoint) {
+    if (member.get_role().epoch == epoch) member.claim_for_successor(successor);
+  });
+  const bool is_role_ending = coordinator_->wait_until({}, timeout, [&](const GroupMember& member) {
+    const Role role = member.get_role();
+    return role.kind != Role::Kind::kPrimary || role.epoch != epoch ||
+           !member.get_claimed_successor().empty();
+  });
+  coordinator_->update_member(
+      [](GroupMember& member, TimePoint) { member.claim_for_successor({}); });
+  return is_role_ending;
+}
+
 tl::expected<void, std::string> ReplicaNode::hand_over(const std::string& successor) {
   std::pair<Role, std::stop_source> current = coordinator_->get_role();
   const Role& role = current.first;
@@ -362,7 +381,7 @@ tl::expected<void, std::string> ReplicaNode::hand_over(const std::string& succes
                     role.primary.empty() ? "" : "; run this on " + role.primary));
   }
   const Duration timeout = 3 * config_.timing.get_stall_timeout();
-  // A release of the epoch cannot be undone, and the successor's report on etcd is one poll old.
+  // The successor's report on etcd is one poll old, and only the probe names a refusal of writes.
   // A process that stops loses nothing by trying.
   const TimePoint probe_deadline = BootClock::now() + timeout;
   while (!coordinator_->probe_etcd() && !is_stopping_) {
@@ -374,13 +393,20 @@ tl::expected<void, std::string> ReplicaNode::hand_over(const std::string& succes
   }
   hooks_.prepare_handover();
   tl::expected<std::string, std::string> selected;
+  bool is_serving = false;
   coordinator_->update_member([&](GroupMember& member, TimePoint now) {
     selected = member.find_successor(successor, now);
+    is_serving = member.may_serve();
   });
   RANGEFS_RETURN_IF_ERROR(selected);
-  {
+  if (is_stopping_ || !is_serving) {
     const std::lock_guard lock(mutex_);
     successor_ = *selected;
+  } else if (!claim_for_successor(role.epoch, *selected, timeout)) {
+    return tl::make_unexpected(fmt::format(
+        "etcd has not confirmed {} as the next primary, so {} keeps serving; it hands over if that "
+        "request takes effect later",
+        *selected, name_));
   }
   current.second.request_stop();
   if (!coordinator_->wait_until({}, timeout, [&](const GroupMember& member) {

@@ -31,6 +31,8 @@ struct ReplicaNodeHooks {
   std::function<void()> prepare_handover = [] {};
   /// That instance has sent its last reply before a switchover, and may still write to the store.
   std::function<void()> finish_handover = [] {};
+  /// For the successor's `get_predecessor_rule_times`.
+  std::function<std::vector<int64_t>()> get_rule_times = [] { return std::vector<int64_t>{}; };
   /// Destroys that instance. `may_reply` is already false and the store is already stopped.
   std::function<void()> stop_service;
   /// Whether that instance has everything from etcd that it needs to reply.
@@ -70,6 +72,10 @@ class ReplicaNode {
   std::optional<std::vector<EtcdClient::Entry>> read_etcd_entries(std::vector<std::string> keys) {
     return coordinator_->read_etcd_entries(std::move(keys));
   }
+  /// See the method of Coordinator.
+  [[nodiscard]] std::vector<int64_t> get_predecessor_rule_times() {
+    return coordinator_->get_predecessor_rule_times();
+  }
   [[nodiscard]] ExitWatch& get_exit_watch() { return *exit_watch_; }
   [[nodiscard]] const GroupConfig& get_config() const { return config_; }
 
@@ -77,6 +83,8 @@ class ReplicaNode {
   ReplicaNode() = default;
   /// Steps down, and waits until the next epoch is claimed.
   tl::expected<void, std::string> hand_over(const std::string& successor);
+  /// Returns whether the role of `epoch` is ending. Otherwise etcd has not accepted the claim yet.
+  bool claim_for_successor(Epoch epoch, const std::string& successor, Duration timeout);
   IoResult<> wait_for_commit(LogPosition position, const std::stop_token& stop_token);
   void run_roles(const std::stop_token& stop_token);
   /// Stores the GroupProgress, and lowers the lease once that of the previous process has ended.

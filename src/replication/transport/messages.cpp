@@ -33,6 +33,7 @@ namespace rangefs {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogTail, epoch, position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GroupProgress, epoch, version, committed_position)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HandoverRecord, epoch, rule_times_us)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Replica, name, disk_id)
 // An absent member has its default value, which is its meaning for the versions that lack it.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DiskState, is_ready, is_standalone, store_id,
@@ -81,7 +82,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     state, disk, is_primary, is_etcd_available, lease_epoch, lease_expiry, released_epoch,
     successor, protocol_version, nfs_addresses, echo_delay, peer_round_trip, stall_fraction,
     slow_members, loss_fraction, is_disk_verified, holds_lease, echo_sequence, is_promising,
-    is_state_confirmed, final_commit, lags, progress, sender_address, is_service_starting)
+    is_state_confirmed, final_commit, lags, progress, sender_address, is_service_starting, handover)
 
 namespace {
 
