@@ -9,8 +9,11 @@
 **Fix.** When an exchange with etcd fails, the primary puts changed rules into the replicated log (`UnsharedRulesRow`). A successor that finds later rules
 there publishes them before it serves. The rows are erased once etcd has the rules.
 
-**Not covered.** The seconds until that exchange has failed: a signal has no reply. `rangefs admin reload` still succeeds only once etcd has carried the rules.
+**Second fix.** The rules were enforced for up to 2 s before that exchange had failed, and for up to 1 s before one that succeeded. A reload on the primary now commits
+them to the log first, whatever etcd does.
 
-**Cost.** A new table.
+**Not covered.** A group that cannot commit for 2 s, because a withdrawal must not wait for ever, and rules of a standby. `rangefs admin reload` still succeeds only once etcd has carried the rules.
 
-**Test.** `group/rule_from_sighup_is_lost_with_its_machine`, also with `--commit-majority`.
+**Cost.** A new table, and one commit in each reload that changes the rules.
+
+**Test.** `group/rule_from_sighup_is_lost_with_its_machine`, also with `--commit-majority` and `--early-failure`.

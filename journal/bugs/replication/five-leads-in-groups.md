@@ -4,8 +4,8 @@
 |---|---|
 | A primary that hands over for a stalled disk does not log why (46.8). | Fixed. The core returned only the successor. Each decision now has a reason, and the driver logs it. `APrimaryWhoseDiskStallsSaysOnceWhyItHandsOver`. |
 | `admin group` shows a killed standby as in sync for up to 0.75 s. | It does not. After SIGKILL, the first query showed it out of sync in 10 of 10 runs under each commit rule. After SIGSTOP it stayed in sync for 0.27 to 0.37 s in 10 runs, which is the time to tell silence from a delay. |
-| Another program takes the last block of the only standby's disk (46.10). | Confirmed, and open. The standby cannot apply the writes that it has logged, so it appends nothing more, and a removal waited over 15 s. Not tried: letting it log mutations without data meanwhile. |
+| Another program takes the last block of the only standby's disk (46.10). | Confirmed, and [fixed later](standby-without-a-free-block-stopped-commits.md). |
 | Every read of the primary's pool fails (46.11). | Confirmed, and open. A repair writes the fetched block to the pool and reads it from there. Not tried: a handover after repairs that keep failing. It needs a rule that tells a dead pool from damage on every member. |
-| etcd fails just after a switchover's probe (46.12). | Confirmed, and open. The primary has released its epoch, and cannot know whether the successor's write reached etcd. Not tried: writing the successor to etcd before the release, which changes the election. |
+| etcd fails just after a switchover's probe (46.12). | Confirmed, and [fixed later](etcd-failure-during-a-switchover.md). |
 
-The three open ones cause a wait or an error, and lose nothing.
+The last three caused a wait or an error, and lost nothing.

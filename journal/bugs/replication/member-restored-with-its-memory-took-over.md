@@ -9,11 +9,22 @@ were lost.
 while its log advances and some member is no voter. It reads it every 2 s, and before each compare-and-swap. A later count ends the process.
 A later process of the same disk makes it count as restarted.
 
-**What remains.** A later life of under 2 s, or one without etcd, leaves no trace. Under a majority, another voter can claim the epoch for
-the image before the image has read its counter. **Rejected.** A second in-sync log for every takeover: a group that has dropped a slow
+**Second fix.** A later life of under 2 s, or one without etcd, left no trace there. No trace is possible without a third write for each commit. But
+the image can notice that it did not run, which a standby that was only cut off does not. After a gap of over the stall timeout, a member neither takes over
+nor changes the voters until it has caught up with a primary or compared logs with another voter. The case had only a standby, but the image of a primary
+could replace its dead standby with a stale member, with the same loss.
+
+The case's image is a stopped process, whose clock shows the gap. A hypervisor can restore the guest's clocks too, so that alone would have fixed only the script. Each etcd
+client therefore compares the `Date` of each endpoint's responses with its own clock, and a jump counts as a suspension and cancels the pending compare-and-swap. That
+part is tested with a mock of etcd and in the simulator, not on a virtual machine.
+
+Counting a suspended member as restarted would have been one line. But two standbys that stall together could then not replace a dead primary.
+
+**What remains.** A gap that no clock shows: under 2 s from the image to its resumption, or etcd restored with it. Under a majority, a voter that was cut off during the later
+life is accepted as the witness. **Rejected.** A second in-sync log for every takeover: a group that has dropped a slow
 standby would not survive its primary. An etcd lease: its expiry would also disqualify a standby that was only cut off.
 
 **Cost.** One more etcd read before each change of the group's value. While a member is absent, each voter adds a revision to etcd every 2
-s.
+s. If the only other voter dies while a member is suspended, the group waits for that voter or its empty replacement.
 
-**Test.** `group/member_restored_with_memory_loses_writes`, `ProcessCounterTest`, `AMemberWhoseDiskHadALaterProcessDoesNotTakeOverAlone`.
+**Test.** `group/member_restored_with_memory_loses_writes`, also with `--short-life`, `AMemoryImageOfOneOfTwoVotersWaitsForTheOther`, `ReportsOnceThatAnEndpointsClockHasJumped`, `ProcessCounterTest`, `AMemberWhoseDiskHadALaterProcessDoesNotTakeOverAlone`.

@@ -15,4 +15,8 @@ and gets the role back. Members of 0.4.0 are now refused for [another reason](ol
 **Cost.** A handover from a stalled disk of an earlier version takes 1 s longer, and one on SIGTERM lasts until 150 ms after its last heartbeat.
 A member that needs longer than 1 s to follow is still excluded.
 
+**Why the rest stays.** When that member is silent, the others cannot tell a failure from a delay. They can wait, which makes one failure an outage. They can serve
+with only the entries of 0.5.0, which needs a second path in each fix that has added a table, and brings those faults back for the time. Or they serve, and it cannot apply their log.
+The last loses nothing, and its remedy is the upgrade's next step, a restart of that member. No code was tried for the second.
+
 **Test.** `TheLastMemberOfAnEarlierVersionStaysAVoterAfterItsHandover`, `group/switchover_excludes_earlier_primary`
