@@ -31,7 +31,8 @@ KernelChannel::KernelChannel(fuse_session* session, RequestFilter& filter,
     : session_(session),
       allows_shared_mappings_(allows_shared_mappings),
       filter_(filter),
-      writer_(fuse_session_fd(session)) {
+      reader_(fuse_session_fd(session)),
+      writer_(fuse_session_fd(session), [this] { return assist_loop(); }) {
   RANGEFS_CHECK(instance == nullptr);
   instance = this;
   const fuse_custom_io functions{.writev = write_reply, .read = read_request};
@@ -39,6 +40,18 @@ KernelChannel::KernelChannel(fuse_session* session, RequestFilter& filter,
 }
 
 KernelChannel::~KernelChannel() { instance = nullptr; }
+
+bool KernelChannel::assist_loop() {
+  bool has_read = false;
+  for (size_t count = 0; count < RequestReader::kMaxQueuedCount && reader_.read_ahead(); ++count)
+    has_read = true;
+  return offload_queue_.run_next_task() || has_read;
+}
+
+void KernelChannel::offload_task(OffloadQueue::Task task) {
+  if (!instance->writer_.has_active_helper()) return task()();
+  instance->offload_queue_.submit_task(std::move(task));
+}
 
 ssize_t KernelChannel::refuse_request(uint64_t unique_id, int error_number) {
   fuse_out_header reply{.len = sizeof reply, .error = -error_number, .unique = unique_id};
@@ -56,12 +69,12 @@ void KernelChannel::add_capabilities(fuse_init_out& init) const {
   }
 }
 
-ssize_t KernelChannel::read_request(int descriptor, void* buffer, size_t size,
+ssize_t KernelChannel::read_request(int /*descriptor*/, void* buffer, size_t size,
                                     void* /*user_data*/) {
   const auto* header = static_cast<const fuse_in_header*>(buffer);
   ssize_t read_size = 0;
   do {
-    read_size = read(descriptor, buffer, size);
+    read_size = instance->reader_.read_request(buffer, size);
     if (read_size <= 0) return read_size;
   } while (header->opcode == FUSE_NOTIFY_REPLY);  // Caused by `can_invalidate_lookup`.
   instance->writer_.get_colocated_writer().record_request(
@@ -100,8 +113,9 @@ ssize_t KernelChannel::write_reply(int descriptor, iovec* parts, int part_count,
 }
 
 void KernelChannel::reply_open(fuse_req_t request, uint64_t file_handle,
-                               const fuse_entry_param* entry, bool is_cached) {
-  const fuse_file_info info{.direct_io = is_cached ? 0U : 1U, .fh = file_handle};
+                               const fuse_entry_param* entry, bool is_cached, bool keeps_pages) {
+  const fuse_file_info info{
+      .direct_io = is_cached ? 0U : 1U, .keep_cache = keeps_pages ? 1U : 0U, .fh = file_handle};
   additional_open_flags = FOPEN_PARALLEL_DIRECT_WRITES;
   entry != nullptr ? fuse_reply_create(request, entry, &info) : fuse_reply_open(request, &info);
   additional_open_flags = 0;
@@ -120,6 +134,13 @@ bool KernelChannel::can_invalidate_lookup(fuse_ino_t node_id) {
   } probe{{.len = sizeof probe, .error = FUSE_NOTIFY_RETRIEVE}, {.nodeid = node_id}};
   // Newer kernels refuse a directory with EINVAL, once they have found it.
   return write(fuse_session_fd(instance->session_), &probe, sizeof probe) > 0 || errno == EINVAL;
+}
+
+bool KernelChannel::store_byte(fuse_ino_t node_id, off_t offset, std::byte byte) {
+  fuse_bufvec data{.count = 1, .buf = {{.size = 1, .mem = &byte}}};
+  const int result =
+      fuse_lowlevel_notify_store(instance->session_, node_id, offset, &data, FUSE_BUF_NO_SPLICE);
+  return result == 0 || result == -ENOENT;
 }
 
 bool KernelChannel::invalidate_range(fuse_ino_t node_id, off_t offset, off_t size) {

@@ -43,8 +43,10 @@ bool may_be_rollback(fuse_req_t request, const Inode& inode,
          !is_truncating(fuse_req_ctx(request)->pid);
 }
 
-void record_truncation(CacheCoherence& coherence, Inode& inode, uint64_t size) {
-  inode.kernel_size.record_truncation(size);
+/// `later_size` is from after the truncation to `size`.
+void record_truncation(CacheCoherence& coherence, Inode& inode, uint64_t size,
+                       std::optional<uint64_t> later_size) {
+  inode.kernel_size.record_truncation(later_size.value_or(size));
   coherence.record_truncation(inode);
   inode.wal_index_memory.truncate_bytes(size);
   if (inode.is_mapped) inode.mapped_file->clear_failures(size);
@@ -110,13 +112,28 @@ void AttributeHandler::get_attributes(fuse_req_t request, fuse_ino_t node_id,
   if (inode->directory_id) return get_directory_attributes(request, inode);
   const Thread thread = credentials_.get_thread(request);
   // If the file has other descriptors, the kernel asks again for the permission check of an open.
-  if (const client::Node* node = open_predictor_.find_prepared_node(thread);
-      node != nullptr && node->handle == inode->handle &&
-      inode->kernel_size.is_exactly(node->attributes.size) &&
-      inode->kernel_permissions.is_exactly(node->attributes) &&
-      directory_cache_.has_high_latency(*inode) && is_opening(thread.thread_id)) {
-    return reply_attributes(request, *inode, node->attributes);
-  }
+  if (find_prepared_attributes(thread, *inode) == nullptr)
+    return query_file_attributes(request, thread, inode);
+  KernelChannel::offload_task([=, this]() -> OffloadQueue::Continuation {
+    return [=, this, is_open_call = is_opening(thread.thread_id)] {
+      const auto* attributes = is_open_call ? find_prepared_attributes(thread, *inode) : nullptr;
+      if (attributes == nullptr) return query_file_attributes(request, thread, inode);
+      reply_attributes(request, *inode, *attributes);
+    };
+  });
+}
+
+const client::Attributes* AttributeHandler::find_prepared_attributes(Thread thread,
+                                                                     const Inode& inode) const {
+  const client::Node* node = open_predictor_.find_prepared_node(thread);
+  const bool is_usable = node != nullptr && node->handle == inode.handle &&
+                         inode.kernel_size.is_exactly(node->attributes.size) &&
+                         inode.kernel_permissions.is_exactly(node->attributes);
+  return is_usable ? &node->attributes : nullptr;
+}
+
+void AttributeHandler::query_file_attributes(fuse_req_t request, Thread thread,
+                                             const std::shared_ptr<Inode>& inode) {
   if (inode->open_count == 0) {
     const auto leased = services_.listed_entries.find_attributes(inode->handle);
     if (leased) {
@@ -308,13 +325,24 @@ void AttributeHandler::set_attributes(fuse_req_t request, fuse_ino_t node_id, st
   inode.resize_start_time = BootClock::now();
   inode.kernel_size.set_resizing(changes.size.has_value());
   coherence_.begin_attribute_change(inode, changes.size.has_value());
-  const auto callback = [=, this, &inode](client::Result<client::Attributes> result) {
+  inode.has_raised_size = false;
+  const auto reply = [=, this, &inode](client::Result<client::Attributes> result,
+                                       std::optional<uint64_t> later_size) {
     inode.kernel_size.set_resizing(false);
     const auto attributes = substitute_if_removed(inode, std::move(result), changes);
     if (inode.directory_id) directory_cache_.record_change(inode);
     if (!attributes) return reply_error(request, attributes.error());
-    if (changes.size) record_truncation(coherence_, inode, *changes.size);
+    if (changes.size) record_truncation(coherence_, inode, *changes.size, later_size);
     reply_changed_attributes(request, inode, *attributes);
+  };
+  const auto callback = [=, this, &inode](const client::Result<client::Attributes>& result) {
+    if (!result || !changes.size || !inode.has_raised_size) return reply(result, std::nullopt);
+    // The kernel takes this reply's size, which must not hide an append that has returned.
+    inode.resize_start_time = BootClock::now();
+    client_.get_attributes_async(
+        inode.handle, {}, [=](const client::Result<client::Attributes>& current) {
+          current ? reply(current, current->size) : reply(result, std::nullopt);
+        });
   };
   // ftruncate. The server itself updates the times and clears the set-ID bits.
   const std::optional<client::File> file =
