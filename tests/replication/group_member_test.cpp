@@ -821,6 +821,18 @@ TEST_P(GroupMemberTest, ASuspendedStandbyTakesOverOnceTheOtherVoterIsReplaced) {
   EXPECT_LT(group_.measure_write_stall(), 3s);
 }
 
+TEST_P(GroupMemberTest, AStallAfterTheLossOfTheOtherVoterIsNoSuspension) {
+  group_.crash_node(other_standby_);
+  group_.run_for(1s);
+  group_.crash_node(standby_);
+  group_.run_for(1s);
+  primary_.is_paused = true;
+  group_.run_for(3s);
+  primary_.is_paused = false;
+  group_.start_node(other_standby_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
 TEST_P(GroupMemberTest, TwoSuspendedStandbysTakeOverTogether) {
   group_.crash_node(primary_);
   standby_.is_paused = other_standby_.is_paused = true;

@@ -20,7 +20,10 @@ part is tested with a mock of etcd and in the simulator, not on a virtual machin
 
 Counting a suspended member as restarted would have been one line. But two standbys that stall together could then not replace a dead primary.
 
-**What remains.** A gap that no clock shows: under 2 s from the image to its resumption, or etcd restored with it. Under a majority, a voter that was cut off during the later
+At first every gap of over 1 s counted. With 20 groups on three cores, a primary stalled for 1,045 ms some seconds after its only standby had been stopped, and then
+refused to admit the third member. A gap that begins while the other voters are silent now counts only from 10 s: a later life would first need one of them back.
+
+**What remains.** A gap that is too short to count, or that no clock shows because etcd was restored with the member. Under a majority, a voter that was cut off during the later
 life is accepted as the witness. **Rejected.** A second in-sync log for every takeover: a group that has dropped a slow
 standby would not survive its primary. An etcd lease: its expiry would also disqualify a standby that was only cut off.
 

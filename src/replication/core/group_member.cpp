@@ -10,6 +10,22 @@
 #include "storage/log_position.h"
 
 namespace rangefs {
+namespace {
+
+/// Whether a stall from `start_time` to `now` may hide commits. After the other voters have gone
+/// silent, one of them would first have to return. A busy host's stall must not stop that group.
+bool is_suspension(const GroupView& view, TimePoint start_time, TimePoint now) {
+  const GroupTiming& timing = view.options.timing;
+  if (!view.state || now - start_time <= timing.get_stall_timeout()) return false;
+  return now - start_time > timing.disk_timeout ||
+         std::ranges::any_of(view.state->in_sync, [&](const Replica& voter) {
+           const auto link = view.links.find(voter.name);
+           return link != view.links.end() &&
+                  link->second.receive_time > start_time - timing.standby_timeout / 2;
+         });
+}
+
+}  // namespace
 
 GroupMember::GroupMember(GroupMemberOptions options, TimePoint now)
     : view_{.options = options,
@@ -28,7 +44,7 @@ GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
   if (is_process_rolled_back_) return {};
   const GroupTiming& timing = view_.options.timing;
   if (now - timer_run_time_ > timing.standby_timeout / 2) view_.resume_time = now;
-  if (now - timer_run_time_ > timing.get_stall_timeout()) record_suspension(now);
+  if (is_suspension(view_, timer_run_time_, now)) record_suspension(now);
   if (primary_) {
     primary_->standbys.record_timer_delay(now - timer_run_time_ - timing.get_timer_interval(), now);
   }
