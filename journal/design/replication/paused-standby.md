@@ -38,6 +38,22 @@ A wrong removal costs two writes to etcd, and the third copy and `health` until 
 The same client, with 23 pauses of 2 s from the primary's second minute on. The longest wait in each pause was 29 to 70 ms, with a median of 45, and 3 to 31 ms at
 each return. That was the first version, before the correction below. On a busy host, and in a primary's first minute, the wait is between that and the earlier one.
 
+`scripts/benchmark-group --directory /dev/shm --case none --case pause-standby` ran the full close on a quiet machine. The rows ran once each, in this order and not
+alternately. A cell has every run, in milliseconds.
+
+| Build and rule | Fault | Handoff p99 | Desktops' p99 | No write for |
+|---|---|---|---|---|
+| After (`f638b711`), all | None | 152, 10.5, 7.3, 7.6 | 26, 5.2, 4.7, 4.5 | 9, 11, 5, 4 |
+| | Paused standby | 43, 11.5, 10.5, 8.0 | 25, 6.6, 5.5, 4.7 | 25, 40, 35, 35 |
+| Before, all | None | 7.4, 5.7, 5.5 | 4.7, 3.9, 4.2 | 4, 5, 4 |
+| | Paused standby | 417, 358, 388 | 369, 336, 369 | 385, 361, 383 |
+| After, majority | None | 8.5, 47, 6.9 | 3.9, 15, 3.5 | 4, 3, 5 |
+| | Paused standby | 24, 6.7, 5.3 | 7.9, 3.5, 3.4 | 6, 5, 5 |
+
+The four pauses were the only removals. Undisturbed, these runs do not separate the two rules in the handoff, and commit on all costs the desktops' p99 about 1 ms.
+The undisturbed handoff was slower after the change than before. It was also slower on a majority, which sends no further heartbeats, and the first row began on a new
+machine. An alternating comparison has not been made, so a cost is not ruled out.
+
 ## Wrong guesses
 
 - The first version measured the silence up to the present. When all links slowed at once in the simulator, the standby that happened to lead counted as healthy, and the
