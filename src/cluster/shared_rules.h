@@ -62,11 +62,19 @@ class SharedRules {
   [[nodiscard]] std::vector<std::string> list_keys() const;
   /// Call it before a takeover, with a read of those keys that began after the election, if one has
   /// succeeded. Unless it shows the applied rules, they are unknown until a later exchange.
-  void confirm_rules(const std::optional<std::vector<EtcdClient::Entry>>& entries);
+  /// Without the read, the `get_applied_times` of a primary that has handed over take its place:
+  /// that primary would have kept serving with those rules.
+  void confirm_rules(const std::optional<std::vector<EtcdClient::Entry>>& entries,
+                     const std::vector<int64_t>& predecessor_times_us);
+  /// The `time_us` of the applied publications. Empty unless `are_rules_known`.
+  [[nodiscard]] std::vector<int64_t> get_applied_times() const;
   /// Call it before a takeover. The previous primary may have left rules in `store` that etcd
   /// lacks. `store` must stay valid until `detach_store` returns.
   void attach_store(RecoveryStore& store);
   void detach_store();
+  /// Call it before `get_own_rules` returns `own_rules`, and before they are enforced. A primary
+  /// puts them into its store, and waits up to 2 s for the commit.
+  void replicate_own_rules(const std::string& own_rules);
   /// Blocks until another server has saved this member's current rules, if they are the shared
   /// ones. Fails after a timeout.
   tl::expected<void, std::string> wait_until_copied();
@@ -75,7 +83,7 @@ class SharedRules {
  private:
   /// Returns the time until the next update.
   Duration update_rules();
-  /// Returns this member's own rules for one update.
+  /// Returns this member's own rules for one update, and adopts later ones from the store.
   std::string begin_update();
   /// Replaces `known` and the value in etcd with the latest publication of `group`.
   EtcdClient::Result<void> exchange_rules(const std::string& group, RulePublication& known,
@@ -101,6 +109,10 @@ class SharedRules {
   bool is_update_outdated_ = false;  ///< It began before `confirm_rules` failed. Under `mutex_`.
   RecoveryStore* store_ = nullptr;   ///< Under `mutex_`.
   RulePublication stored_;           ///< The latest one in `store_`. Under `mutex_`.
+  /// `known_` as of the last update. Under `mutex_`.
+  SavedRules last_known_;
+  /// From `replicate_own_rules` until `get_own_rules` returns them. Under `mutex_`.
+  std::optional<std::string> next_own_rules_;
   // Used by the thread.
   std::map<std::string, int64_t> copied_times_us_;  ///< By group: the last report sent or seen.
   EtcdClient etcd_;

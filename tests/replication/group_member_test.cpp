@@ -227,6 +227,28 @@ TEST_P(GroupMemberTest, SwitchesOverWithoutWaitingForTheLease) {
   EXPECT_NE(group_.find_serving_node(), &primary_);
 }
 
+TEST_P(GroupMemberTest, APrimaryServesWhileEtcdLacksTheClaimForItsSuccessor) {
+  group_.claims_before_handover = true;
+  cut_etcd();
+  group_.step_down(primary_, standby_.name);
+  group_.run_for(5s);
+  EXPECT_LT(group_.measure_write_stall(), 200ms);
+  EXPECT_EQ(group_.find_serving_node(), &primary_);
+}
+
+TEST_P(GroupMemberTest, ASuccessorNeedsNeitherEtcdNorTheLeaseAfterThePrimarysClaim) {
+  group_.claims_before_handover = true;
+  group_.step_down(primary_, standby_.name);
+  ASSERT_LT(group_.run_until([&] { return !primary_.member->get_claimed_successor().empty(); }, 1s),
+            kNever);
+  cut_etcd();
+  // The driver waits until the successor has the whole log.
+  standby_.disk.log = primary_.disk.log;
+  primary_.member->step_down(standby_.name, group_.get_local_time(primary_));
+  EXPECT_LT(group_.measure_write_stall(), 200ms);
+  EXPECT_EQ(group_.find_serving_node(), &standby_);
+}
+
 TEST_P(GroupMemberTest, RefusesASwitchoverDuringAnEtcdOutage) {
   cut_etcd();
   group_.run_for(2s);
@@ -638,6 +660,25 @@ TEST_P(GroupMemberTest, NoStaleMemberTakesOverWithARestoredStateOfTheSameEpoch) 
   EXPECT_LT(group_.measure_write_stall(), 4s);
 }
 
+TEST_P(GroupMemberTest, ARestartedMemberAndAnEmptyVoterWaitForAMemberThatMayKnowALaterState) {
+  group_.crash_node(standby_);
+  group_.run_for(2s);
+  const GroupState backup = *group_.etcd_state;
+  group_.crash_node(other_standby_);
+  group_.start_node(standby_);
+  ASSERT_LT(group_.measure_write_stall(), 3s);
+  group_.run_for(100ms);
+  for (Node* node : {&primary_, &standby_}) group_.crash_node(*node);
+  group_.run_for(100ms);
+  group_.is_etcd_restored = true;
+  group_.etcd_state = backup;
+  primary_.disk = group_.make_empty_disk();
+  for (Node* node : {&primary_, &other_standby_}) group_.start_node(*node);
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  EXPECT_THAT(group_.describe_nodes(), testing::HasSubstr("only the unreachable members [b]"));
+  EXPECT_EQ(group_.etcd_state, backup);
+}
+
 /// The parameter says whether the standby reaches the primary again before that is cut off.
 class ShortenedLeaseTest : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(CatchesUp, ShortenedLeaseTest, testing::Bool());
@@ -721,6 +762,82 @@ TEST_P(GroupMemberTest, AMemberWhoseDiskHadALaterProcessDoesNotTakeOverAlone) {
   group_.start_node(other_standby_);
   EXPECT_EQ(group_.measure_write_stall(), kNever);
   group_.start_node(primary_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(GroupMemberTest, AMemoryImageOfOneOfTwoVotersWaitsForTheOther) {
+  for (const bool is_primary : {false, true}) {
+    SCOPED_TRACE(is_primary);
+    SimulatedGroup group(std::get<0>(GetParam()), 3, std::get<1>(GetParam()));
+    group.run_for(5s);
+    Node& restored = group.nodes[is_primary ? 0 : 1];
+    Node& other_voter = group.nodes[is_primary ? 1 : 0];
+    group.crash_node(group.nodes[2]);
+    group.run_for(40s);
+    const GroupState state = *group.etcd_state;
+    const GroupMember old_memory = *restored.member;
+    SimulatedGroup::Disk old_image = restored.disk;
+    old_image.is_old_image = true;
+    ASSERT_LT(group.measure_write_stall(), 200ms);
+    ASSERT_EQ(group.etcd_state, state);
+    group.crash_node(other_voter);
+    restored.is_paused = true;
+    group.run_for(2s);
+    *restored.member = old_memory;
+    restored.disk = old_image;
+    restored.is_paused = false;
+    group.start_node(group.nodes[2]);
+    EXPECT_EQ(group.measure_write_stall(), kNever);
+    EXPECT_THAT(group.describe_nodes(), testing::HasSubstr("was suspended"));
+    if (is_primary) group.crash_node(restored);
+    for (Node& node : group.nodes) group.start_node(node);
+    EXPECT_LT(group.measure_write_stall(), 3s);
+    EXPECT_EQ(group.violation, "");
+  }
+}
+
+TEST_P(GroupMemberTest, ASuspendedStandbyTakesOverAloneOnceItHasCaughtUp) {
+  group_.crash_node(other_standby_);
+  group_.run_for(1s);
+  standby_.is_paused = true;
+  group_.run_for(2s);
+  standby_.is_paused = false;
+  group_.run_for(500ms);
+  group_.crash_node(primary_);
+  group_.start_node(other_standby_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(GroupMemberTest, ASuspendedStandbyTakesOverOnceTheOtherVoterIsReplaced) {
+  group_.crash_node(other_standby_);
+  group_.run_for(1s);
+  group_.crash_node(primary_);
+  group_.run_for(100ms);
+  standby_.member->record_suspension(group_.get_local_time(standby_));
+  group_.start_node(other_standby_);
+  EXPECT_EQ(group_.measure_write_stall(), kNever);
+  primary_.disk = group_.make_empty_disk();
+  group_.start_node(primary_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(GroupMemberTest, AStallAfterTheLossOfTheOtherVoterIsNoSuspension) {
+  group_.crash_node(other_standby_);
+  group_.run_for(1s);
+  group_.crash_node(standby_);
+  group_.run_for(1s);
+  primary_.is_paused = true;
+  group_.run_for(3s);
+  primary_.is_paused = false;
+  group_.start_node(other_standby_);
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(GroupMemberTest, TwoSuspendedStandbysTakeOverTogether) {
+  group_.crash_node(primary_);
+  standby_.is_paused = other_standby_.is_paused = true;
+  group_.run_for(5s);
+  standby_.is_paused = other_standby_.is_paused = false;
   EXPECT_LT(group_.measure_write_stall(), 3s);
 }
 
@@ -1055,6 +1172,33 @@ TEST_P(GroupScheduleTest, StaysSafeUnderRandomFaultsAndRecoversAfterThem) {
   }
   EXPECT_GT(epoch_count, 4 * seed_count);
   EXPECT_GT(reduced_set_fault_count, seed_count);
+}
+
+TEST(SwitchoverScheduleTest, StaysSafeWithClaimsForASuccessorUnderRandomFaults) {
+  const uint64_t first_seed = get_environment_number("RANGEFS_FIRST_SEED", 0);
+  const uint64_t seed_count = get_environment_number("RANGEFS_SEED_COUNT", 40);
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    SCOPED_TRACE("RANGEFS_FIRST_SEED=" + std::to_string(seed));
+    SimulatedGroup group(seed, std::array{3, 3, 2, 5}[seed % 4], seed % 7 < 4);
+    FaultInjector injector(group);
+    group.claims_before_handover = true;
+    group.disorder_percent = std::array{0, 3, 15}[seed % 3];
+    for (int round = 0; round < 20; ++round) {
+      group.run_for(group.draw_below(2500) * 1ms);
+      if (Node* node = group.find_serving_node(); node != nullptr && !node->is_paused) {
+        group.step_down(*node, "");
+      }
+      group.run_for(group.draw_below(50) * 1ms);
+      injector.inject_fault();
+    }
+    injector.end_faults();
+    group.disorder_percent = 0;
+    group.run_for(4s);
+    const Duration write_stall = group.measure_write_stall();
+    SCOPED_TRACE(group.describe_nodes());
+    ASSERT_EQ(group.violation, "");
+    ASSERT_LT(write_stall, 4s);
+  }
 }
 
 TEST(RollbackScheduleTest, StaysSafeWhileOneInSyncReplicaIsComplete) {

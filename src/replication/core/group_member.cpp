@@ -10,6 +10,22 @@
 #include "storage/log_position.h"
 
 namespace rangefs {
+namespace {
+
+/// Whether a stall from `start_time` to `now` may hide commits. After the other voters have gone
+/// silent, one of them would first have to return. A busy host's stall must not stop that group.
+bool is_suspension(const GroupView& view, TimePoint start_time, TimePoint now) {
+  const GroupTiming& timing = view.options.timing;
+  if (!view.state || now - start_time <= timing.get_stall_timeout()) return false;
+  return now - start_time > timing.disk_timeout ||
+         std::ranges::any_of(view.state->in_sync, [&](const Replica& voter) {
+           const auto link = view.links.find(voter.name);
+           return link != view.links.end() &&
+                  link->second.receive_time > start_time - timing.standby_timeout / 2;
+         });
+}
+
+}  // namespace
 
 GroupMember::GroupMember(GroupMemberOptions options, TimePoint now)
     : view_{.options = options,
@@ -28,6 +44,10 @@ GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
   if (is_process_rolled_back_) return {};
   const GroupTiming& timing = view_.options.timing;
   if (now - timer_run_time_ > timing.standby_timeout / 2) view_.resume_time = now;
+  if (is_suspension(view_, timer_run_time_, now)) record_suspension(now);
+  if (primary_) {
+    primary_->standbys.record_timer_delay(now - timer_run_time_ - timing.get_timer_interval(), now);
+  }
   timer_run_time_ = now;
   // Candidates wait for these.
   const auto get_vote = [&] {
@@ -61,6 +81,14 @@ GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
   return effects;
 }
 
+Duration GroupMember::get_timer_interval() const {
+  const bool is_commit_pending =
+      may_remove_standby() &&
+      primary_->commits.get_positions().with_local_disk < view_.disk.tail.position;
+  const GroupTiming& timing = view_.options.timing;
+  return is_commit_pending ? timing.get_probe_interval() : timing.get_timer_interval();
+}
+
 void GroupMember::update_disk(const DiskState& disk, TimePoint now) {
   if (disk.disk_id != view_.disk.disk_id) {
     next_heartbeat_time_ = now;
@@ -76,6 +104,7 @@ void GroupMember::update_disk(const DiskState& disk, TimePoint now) {
       view_.disk.tail.epoch == verification_target_->epoch &&
       view_.disk.durable_position >= verification_target_->position) {
     view_.is_disk_verified = true;
+    view_.suspension_time.reset();
   }
 }
 
@@ -96,6 +125,7 @@ void GroupMember::update_progress() {
 }
 
 std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
+  heartbeat_time_ = now;
   next_heartbeat_time_ = now + view_.options.timing.get_heartbeat_interval();
   Heartbeat heartbeat{.sender = view_.options.name,
                       .process_id = view_.options.process_id,
@@ -114,6 +144,7 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
                       .progress = view_.progress};
   promise_.fill_heartbeat(heartbeat);
   if (primary_) {
+    primary_->standbys.record_sent_heartbeats(now);
     heartbeat.slow_members = list_slow_standbys(now);
     heartbeat.lags = list_lags(now);
   } else if (now < slow_handover_time_ + view_.options.timing.lease) {
@@ -165,6 +196,10 @@ void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
   } else if (heartbeat.sequence <= latest.sequence) {
     return;
   }
+  // A standby that was suspended waits for the answer.
+  if (primary_ && now - link.receive_time > view_.options.timing.get_stall_timeout()) {
+    next_heartbeat_time_ = now;
+  }
   link.receive_time = now;
   if (heartbeat.echo_time != latest.echo_time) {
     link.round_trip = std::max(now - heartbeat.echo_time - heartbeat.echo_delay, Duration{});
@@ -187,8 +222,9 @@ void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
   if (promise_.receive_heartbeat(view_, heartbeat, now)) {
     next_heartbeat_time_ = now;
     // This heartbeat was sent after this process started, so its tail covers every entry that an
-    // earlier process acknowledged.
-    if (!verification_target_ && heartbeat.disk.tail.epoch == view_.state->epoch) {
+    // earlier process acknowledged. The same goes for a suspension.
+    if (!verification_target_ && heartbeat.disk.tail.epoch == view_.state->epoch &&
+        heartbeat.echo_time >= view_.suspension_time.value_or(TimePoint::min())) {
       verification_target_ = heartbeat.disk.tail;
     }
   }
@@ -203,6 +239,12 @@ void GroupMember::record_later_process(TimePoint now) {
   // The later process had to end this epoch before it could commit anything.
   if (primary_) return;
   view_.is_disk_verified = false;
+  verification_target_.reset();
+  next_heartbeat_time_ = now;
+}
+
+void GroupMember::record_suspension(TimePoint now) {
+  view_.suspension_time = now;
   verification_target_.reset();
   next_heartbeat_time_ = now;
 }
@@ -235,6 +277,8 @@ void GroupMember::receive_etcd_reply(const EtcdReply& reply, TimePoint now) {
 
 void GroupMember::adopt_state(const GroupState& state, TimePoint now) {
   if (view_.state && !state.is_later_than(*view_.state)) return;
+  // `step_down` adopts it. Any member may learn of a state late.
+  if (primary_ && primary_->claim.record_state(state)) return begin_handover(state.primary, now);
   if (!view_.state || state.epoch != view_.state->epoch) {
     primary_.reset();
     verification_target_.reset();
@@ -264,7 +308,8 @@ void GroupMember::promote(TimePoint now) {
 }
 
 std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
-  auto& [standbys, commits, switchover, planner, history] = *primary_;
+  auto& [standbys, commits, switchover, planner, history, claim] = *primary_;
+  if (view_.has_suspension_witness(view_.disk.tail, now)) view_.suspension_time.reset();
   record_local_position(view_.state->epoch, view_.disk.tail.position, now);
   advance_commit_position(now);
   history.record_position(commits.get_committed_position(view_), now);
@@ -275,11 +320,18 @@ std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
     handover_ = decision;
     return std::nullopt;
   }
-  if (!commits.get_epoch_start()) return std::nullopt;
+  if (!commits.get_epoch_start() || claim.get_accepted_state()) return std::nullopt;
   standbys.update_targets(view_, *commits.get_epoch_start(), now);
+  if (may_remove_standby() && standbys.needs_probe(view_, now)) {
+    next_heartbeat_time_ =
+        std::min(next_heartbeat_time_, heartbeat_time_ + view_.options.timing.get_probe_interval());
+  }
   std::optional<GroupState> state = planner.plan_state(view_, standbys, commits, now);
   commits.set_planned_state(state);
   advance_commit_position(now);
+  if (auto claimed = commits.may_serve() ? claim.plan_state(view_, standbys, now) : std::nullopt) {
+    return claimed;
+  }
   return state && commits.may_propose(view_, standbys, *state) ? state : std::nullopt;
 }
 
@@ -322,10 +374,12 @@ void GroupMember::step_down(const std::string& successor, TimePoint now) {
   if (is_established()) {
     view_.final_commit = {view_.state->epoch, get_commit_positions().with_local_disk};
   }
+  const std::optional<GroupState> claimed_state = primary_->claim.get_accepted_state();
   primary_.reset();
   // Otherwise the successor would keep this member in sync, and wait for its store to reopen.
   if (view_.disk.is_promoted) view_.disk.is_ready = false;
   release_epoch(successor, now);
+  if (claimed_state) adopt_state(*claimed_state, now);
 }
 
 void GroupMember::release_epoch(const std::string& successor, TimePoint now) {
@@ -358,6 +412,15 @@ bool GroupMember::must_keep_store(TimePoint now) const {
 bool GroupMember::is_listed_as_voter() const {
   return view_.state &&
          std::ranges::count(view_.state->in_sync, view_.options.name, &Replica::name) > 0;
+}
+
+bool GroupMember::is_indispensable(TimePoint now) const {
+  return is_listed_as_voter() &&
+         std::ranges::none_of(view_.state->in_sync, [&](const Replica& voter) {
+           const Heartbeat* peer = find_reachable_peer(voter.name, now);
+           return voter.name != view_.state->primary && peer != nullptr &&
+                  !peer->disk.is_pool_stalled;
+         });
 }
 
 uint64_t GroupMember::get_primary_used_bytes(TimePoint now) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "replication/core/commit_history.h"
+#include "replication/core/handover_claim.h"
 #include "replication/core/in_sync_set.h"
 #include "replication/core/lease_promise.h"
 #include "replication/core/switchover_policy.h"
@@ -48,9 +49,10 @@ class GroupMember {
   GroupMember(GroupMemberOptions options, TimePoint now);
 
   /// Runs the timers. Call it after the other mutators, except `record_acknowledgement`, and at
-  /// least once per heartbeat interval. `disk` must be current: its tail covers every entry that
+  /// least once per `get_timer_interval`. `disk` must be current: its tail covers every entry that
   /// was sent or acknowledged.
   [[nodiscard]] GroupEffects run_timers(const DiskState& disk, TimePoint now);
+  [[nodiscard]] Duration get_timer_interval() const;
 
   void receive_heartbeat(const Heartbeat& heartbeat, TimePoint now);
   void receive_exit_notice(const ExitNotice& notice, TimePoint now);
@@ -68,6 +70,9 @@ class GroupMember {
   void record_process_rollback();
   /// etcd shows that another process has run on this disk since this one started.
   void record_later_process(TimePoint now);
+  /// This process has not run for a while, although its clock does not show that. See
+  /// `GroupView::suspension_time`.
+  void record_suspension(TimePoint now);
   /// Following the primary would discard entries that may be committed. Lasts until a restart.
   void record_conflicting_log() { view_.has_conflicting_log = true; }
   /// The driver records each interval of its timer here.
@@ -97,6 +102,9 @@ class GroupMember {
 
   /// Whether the state names this member as a voter, with whichever disk.
   [[nodiscard]] bool is_listed_as_voter() const;
+  /// Whether this standby is a voter, and commits would not continue if it left: each other
+  /// standby among the voters is unreachable, or its block pool has stalled.
+  [[nodiscard]] bool is_indispensable(TimePoint now) const;
   /// See `DiskState::pool_used_bytes`. UINT64_MAX unless the primary is a reachable peer.
   [[nodiscard]] uint64_t get_primary_used_bytes(TimePoint now) const;
 
@@ -108,6 +116,17 @@ class GroupMember {
   /// empty `name` selects by lowest protocol version, then free space, speed and longest log.
   [[nodiscard]] tl::expected<std::string, std::string> find_successor(const std::string& name,
                                                                       TimePoint now) const;
+  /// Makes a primary that may serve claim the next epoch for `successor`; see HandoverClaim. An
+  /// empty name ends the attempts.
+  void claim_for_successor(const std::string& successor) {
+    if (primary_) primary_->claim.set_successor(successor);
+  }
+  /// If not empty, etcd has accepted such a claim. The driver should act as for
+  /// `get_planned_successor`.
+  [[nodiscard]] std::string get_claimed_successor() const {
+    const bool is_accepted = primary_ && primary_->claim.get_accepted_state();
+    return is_accepted ? primary_->claim.get_accepted_state()->primary : std::string{};
+  }
   /// Stops serving and lets `successor` claim the next epoch at once. Does nothing on a standby.
   /// The driver must publish the new `get_lease_deadline` before it sends the next heartbeats.
   void step_down(const std::string& successor, TimePoint now);
@@ -188,6 +207,7 @@ class GroupMember {
     SwitchoverPolicy switchover;
     InSyncSetPlanner planner;
     CommitHistory history;
+    HandoverClaim claim;
   };
 
   void update_disk(const DiskState& disk, TimePoint now);
@@ -200,6 +220,10 @@ class GroupMember {
   [[nodiscard]] std::optional<GroupState> run_primary_timers(TimePoint now);
   [[nodiscard]] bool is_primary_of(Epoch epoch) const {
     return primary_ && view_.state->epoch == epoch;
+  }
+  /// Whether this is a primary whose commits would continue without an unresponsive standby.
+  [[nodiscard]] bool may_remove_standby() const {
+    return may_serve() && view_.options.commits_on_all && view_.state->in_sync.size() > 2;
   }
   void advance_commit_position(TimePoint now) {
     primary_->commits.advance_position(view_, primary_->standbys, now);
@@ -216,6 +240,7 @@ class GroupMember {
   TimePoint slow_handover_time_ = TimePoint::min();
   std::optional<SwitchoverPolicy::Decision> handover_;
   uint64_t heartbeat_sequence_ = 0;
+  TimePoint heartbeat_time_;
   TimePoint next_heartbeat_time_;
   TimePoint timer_run_time_;
 };

@@ -94,6 +94,7 @@ struct DiskState {
   /// See PoolSpace. Both are UINT64_MAX if unknown.
   uint64_t pool_used_bytes = UINT64_MAX;
   uint64_t pool_capacity_bytes = UINT64_MAX;
+  bool is_pool_stalled = false;  ///< See `PoolSpace::is_stalled`.
   /// The store does not open, and counts as empty. Its files may still be the last copy.
   bool is_damaged = false;
   std::string damaged_store_id;  ///< Empty if unknown. Not in heartbeats.
@@ -127,6 +128,12 @@ struct DiskState {
 struct SegmentCounts {
   uint64_t sent = 0;
   uint64_t retransmitted = 0;
+};
+
+/// What the service of a primary had applied from etcd when it handed over.
+struct HandoverRecord {
+  Epoch epoch = 0;
+  std::vector<int64_t> rule_times_us;  ///< See SharedRules.
 };
 
 /// The only control message. It may be lost, delayed, duplicated or reordered.
@@ -172,6 +179,7 @@ struct Heartbeat {
   bool is_service_starting = false;
   GroupProgress progress;      ///< Of the store on `disk`.
   std::string sender_address;  ///< For a recipient whose configuration lacks the sender.
+  HandoverRecord handover;     ///< From a member that has just handed over.
 };
 
 /// The process `process_id` has served as the primary of `epoch`, and will never again reply or

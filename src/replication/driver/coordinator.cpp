@@ -99,7 +99,18 @@ EtcdClient::Result<void> Coordinator::check_process_counter(EtcdClient& etcd, bo
     static_cast<void>(process_counter_.advance_counter(etcd, disk_id, *reading));
   }
   if (has_later_process) return tl::make_unexpected(message);
-  return {};
+  return check_etcd_clock(etcd);
+}
+
+EtcdClient::Result<void> Coordinator::check_etcd_clock(EtcdClient& etcd) {
+  if (!etcd.take_clock_jump()) return {};
+  const std::string message = fmt::format(
+      "etcd's clock has advanced more than that of member {}, as after the restoration of a "
+      "virtual machine with its memory",
+      name_);
+  spdlog::warn("group {}: {}", config_.name, message);
+  update_member([](GroupMember& member, TimePoint now) { member.record_suspension(now); });
+  return tl::make_unexpected(message);
 }
 
 // etcd keeps every value until it is compacted. While all members are voters, a takeover compares
@@ -119,7 +130,7 @@ void Coordinator::advance_process_counter() {
 }
 
 void Coordinator::run_timer_thread(const std::stop_token& stop_token) {
-  const Duration interval = config_.timing.get_heartbeat_interval() / 4;
+  Duration interval = config_.timing.get_timer_interval();
   TimePoint previous_time = BootClock::now();
   Duration previous_cpu_time = get_process_cpu_time();
   while (!stop_token.stop_requested()) {
@@ -138,6 +149,8 @@ void Coordinator::run_timer_thread(const std::stop_token& stop_token) {
             channel ? channel->get_segment_counts() : SegmentCounts{}, elapsed);
       }
     });
+    const std::lock_guard lock(mutex_);
+    interval = member_.get_timer_interval();
   }
 }
 
@@ -170,7 +183,8 @@ void Coordinator::update_member(Action action) {
     role_ = std::move(role);
     std::exchange(role_source_, {}).request_stop();
   }
-  if (!member_.get_planned_successor().empty()) role_source_.request_stop();
+  if (!member_.get_planned_successor().empty() || !member_.get_claimed_successor().empty())
+    role_source_.request_stop();
   if (effects.etcd_request) {
     etcd_request_ = std::make_shared<PendingRequest>(
         PendingRequest{std::move(*effects.etcd_request), now + config_.timing.standby_timeout});
@@ -181,6 +195,7 @@ void Coordinator::update_member(Action action) {
       heartbeat.nfs_addresses = config_.list_nfs_addresses();
       heartbeat.is_service_starting = !has_started_service(member_);
     }
+    if (now < own_handover_expiry_) heartbeat.handover = own_handover_;
     adopt_member_list(heartbeat);
     log_slow_members(heartbeat.slow_members);
     if (network_ != nullptr) network_->post_heartbeat(std::move(heartbeat));
@@ -195,6 +210,8 @@ void Coordinator::receive_heartbeat(const Heartbeat& heartbeat) {
     unsupported_members_.erase(heartbeat.sender);
     member.receive_heartbeat(heartbeat, now);
     adopt_member_list(heartbeat);
+    if (heartbeat.handover.epoch > received_handover_.epoch)
+      received_handover_ = heartbeat.handover;
   });
 }
 
@@ -427,6 +444,7 @@ tl::expected<EtcdReply, std::string> Coordinator::execute_etcd_request(GroupStat
   }
   auto reply = etcd.execute_request(request);
   may_take_effect = true;
+  static_cast<void>(check_etcd_clock(etcd.get_etcd()));
   if (reply || !request.desired || !EtcdClient::is_persistent_error(reply.error())) return reply;
   // etcd applies the write that exceeds its quota, although it reports an error.
   auto current = etcd.execute_request({});
@@ -482,6 +500,18 @@ void Coordinator::set_primary_store(Epoch epoch, LogStore* store) {
 
 void Coordinator::record_service_start(Epoch epoch) {
   update_member([&](GroupMember&, TimePoint) { service_epoch_ = epoch; });
+}
+
+void Coordinator::announce_handover(HandoverRecord record) {
+  const std::lock_guard lock(mutex_);
+  own_handover_ = std::move(record);
+  own_handover_expiry_ = BootClock::now() + 3 * config_.timing.get_stall_timeout();
+}
+
+std::vector<int64_t> Coordinator::get_predecessor_rule_times() {
+  const std::lock_guard lock(mutex_);
+  if (received_handover_.epoch + 1 != primary_epoch_) return {};
+  return received_handover_.rule_times_us;
 }
 
 void Coordinator::report_catch_up(const std::string& member, const SnapshotProgress* progress) {
