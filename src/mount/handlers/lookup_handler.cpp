@@ -342,6 +342,8 @@ void LookupHandler::check_source_moved(const LastLookupTable::Entry& source,
 // If the target has another node ID than the source, the kernel sends the RENAME. An open file, a
 // special one and a directory should keep their inode, so ESTALE repeats the call, which then finds
 // no source. For a target of which the kernel has an entry, ESTALE would repeat only the LOOKUP.
+// A rename looks up its source after all directories on its paths, so a restart at one of those
+// since then shows that this call is the repetition of a path walk.
 void LookupHandler::reply_possible_rename_entry(fuse_req_t request, Inode& directory,
                                                 const std::string& name,
                                                 const DirectoryCache::Entry& found,
@@ -358,7 +360,8 @@ void LookupHandler::reply_possible_rename_entry(fuse_req_t request, Inode& direc
       } else if (type == client::FileType::kSymlink ||
                  (type == client::FileType::kRegular && file->open_count == 0)) {
         inodes_.detach_file(*file);
-      } else if (restarted_calls_.may_restart_at(call)) {
+      } else if (restarted_calls_.may_restart_at(call) &&
+                 inodes_.try_record_restart(*file, call.directory, source.reply_time)) {
         return static_cast<void>(fuse_reply_err(request, ESTALE));
       }
     }

@@ -116,7 +116,7 @@ void PageReadHandler::confirm_short_read(const std::shared_ptr<PageRead>& read, 
     **cached_size <= read->offset + read_size ? reply_read(read, read_size) : retry();
   };
   scheduler_.submit_task(
-      get_size_queue_id(read->inode->node_id, ++last_queue_serial_),
+      get_size_query_queue_id(read->inode->node_id, ++last_queue_serial_),
       [=, this] {
         *cached_size = services_.kernel_cache.read_cached_size(*read->inode);
         return true;

@@ -240,6 +240,17 @@ void InodeTable::confirm_move(Inode& directory, pid_t thread_id) {
   if (calls && calls->contains(thread_id)) calls.reset();
 }
 
+bool InodeTable::try_record_restart(Inode& file, fuse_ino_t parent, TimePoint since_time) {
+  const std::lock_guard lock(mutex_);
+  absl::flat_hash_set<const Inode*> visited;
+  for (auto directory = get_inode(parent).shared_from_this();
+       directory && visited.insert(directory.get()).second; directory = directory->parent.lock()) {
+    if (directory->restart_time > since_time) return false;
+  }
+  file.restart_time = BootClock::now();
+  return true;
+}
+
 void InodeTable::detach_directory(const client::Handle& directory) {
   const std::lock_guard lock(mutex_);
   detach_inode(directory);

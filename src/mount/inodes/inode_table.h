@@ -48,6 +48,10 @@ class InodeTable {
   void set_location(Inode& directory, fuse_ino_t parent, std::string_view name);
   /// For a LOOKUP that has found no directory.
   void clear_location(fuse_ino_t parent, const std::string& name);
+  /// Records that a LOOKUP in `parent` that has found `file` restarts its call. Returns false
+  /// instead if that of `parent` or an ancestor has since `since_time`: the kernel restarts a call
+  /// only once.
+  [[nodiscard]] bool try_record_restart(Inode& file, fuse_ino_t parent, TimePoint since_time);
   /// Empty for the root.
   [[nodiscard]] std::string get_name(const Inode& directory);
   /// Null if the kernel has no directory there.

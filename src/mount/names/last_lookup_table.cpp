@@ -42,7 +42,7 @@ void LastLookupTable::record_anonymous_lookup(Inode& file, Inode& directory,
                                               std::string_view name) {
   auto lookup = std::make_unique<Inode::AnonymousLookup>(
       Inode::AnonymousLookup{directory.weak_from_this(), std::string{name},
-                             directory.name_change_count, BootClock::get_recent_time()});
+                             directory.name_change_count, BootClock::now()});
   const std::lock_guard lock(mutex_);
   file.anonymous_lookup = std::move(lookup);
 }
@@ -62,7 +62,7 @@ std::optional<LastLookupTable::Entry> LastLookupTable::take_anonymous_entry(
       arrival_time > lookup->reply_time + kMaxLookupInterval) {
     return std::nullopt;
   }
-  return Entry{source_directory, std::move(lookup->name)};
+  return Entry{source_directory, std::move(lookup->name), lookup->reply_time};
 }
 
 }  // namespace rangefs::mount

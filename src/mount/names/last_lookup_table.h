@@ -16,6 +16,8 @@ class LastLookupTable {
   struct Entry {
     std::weak_ptr<Inode> directory;
     std::string name;
+    /// Of a thread without an ID. For other threads, no LOOKUP has followed this one.
+    TimePoint reply_time = TimePoint::max();
   };
 
   explicit LastLookupTable(ProcessInspector& processes) : processes_(processes) {}

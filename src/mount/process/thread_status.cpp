@@ -334,12 +334,14 @@ bool is_opening(pid_t thread_id) {
 }
 
 bool is_in_call_other_than_open(pid_t thread_id) {
-  const int number = read_system_call(thread_id).number;
+  const SystemCall call = read_system_call(thread_id);
+  const int number = call.number;
+  if (const std::optional<size_t> path_index = find_open_path_index(number))
+    return (call.arguments[*path_index + 1] & O_PATH) != 0;
 #ifdef SYS_creat
   if (number == SYS_creat) return false;
 #endif
-  return number != SystemCall::kUnknown && number != SYS_openat2 && number != SYS_io_uring_enter &&
-         !find_open_path_index(number);
+  return number != SystemCall::kUnknown && number != SYS_openat2 && number != SYS_io_uring_enter;
 }
 
 size_t read_call_hash(pid_t thread_id) {

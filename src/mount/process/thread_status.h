@@ -57,7 +57,7 @@ struct OpenCall {
 /// Accesses the process's memory, unlike `is_opening`.
 [[nodiscard]] std::optional<OpenCall> read_open_call(pid_t thread_id);
 [[nodiscard]] bool is_opening(pid_t thread_id);
-/// False if the call is unknown.
+/// False if the call is unknown. True for an open with O_PATH, which sends no OPEN.
 [[nodiscard]] bool is_in_call_other_than_open(pid_t thread_id);
 
 /// A hash of the number and arguments of the call in which the thread waits; a constant if this

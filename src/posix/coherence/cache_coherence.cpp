@@ -982,7 +982,7 @@ void CacheCoherence::confirm_size_beside_reads(const UpdatePointer& running) {
               [=, this] { return kernel_cache_.report_size(*inode); }, [](bool /*is_reported*/) {});
           return false;
         };
-        scheduler_.submit_task(get_size_queue_id(inode->node_id, ++last_queue_serial_),
+        scheduler_.submit_task(get_size_query_queue_id(inode->node_id, ++last_queue_serial_),
                                compare_size, finish);
       });
 }

@@ -35,7 +35,7 @@ class KernelCache {
 
   /// The kernel's copy of the size of an open file. Waits neither for the server nor for a page. No
   /// value if the mount has been detached and no descriptor of the file is visible. Must be a task
-  /// in a queue from `get_size_queue_id`.
+  /// in a queue from `get_size_query_queue_id`.
   [[nodiscard]] virtual std::optional<uint64_t> read_cached_size(const Inode& inode) = 0;
   /// Gives the kernel the current size once, without waiting for a running refresh. The kernel
   /// takes it before it waits for the file's locked pages. Must be a task in such a queue too.

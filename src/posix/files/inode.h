@@ -119,6 +119,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   uint64_t lookup_count = 0;
   std::pair<NodeId, std::string> location;  ///< Of a directory: its parent and name.
   std::weak_ptr<Inode> parent;              ///< Of `location`.
+  /// Of a directory: when a LOOKUP of its new name last restarted a call of unknown type.
+  TimePoint restart_time;
   /// Set while the kernel may still have the directory in its previous parent: the threads whose
   /// LOOKUP has reported the new one, each with the hash of its system call.
   std::optional<absl::flat_hash_map<pid_t, size_t>> moving_calls;

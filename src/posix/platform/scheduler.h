@@ -38,9 +38,15 @@ using QueueId = uint64_t;
   return uint64_t{1} << 59 | (serial % 2048) << 48 | node_id;
 }
 
-/// The same for a task that reads or sets the kernel's attributes.
+/// The same for a task that sets the kernel's attributes, which can wait for a READ of pages.
 [[nodiscard]] constexpr QueueId get_size_queue_id(NodeId node_id, uint64_t serial) {
   return uint64_t{1} << 60 | get_bypass_queue_id(node_id, serial);
+}
+
+/// The same for a task that reads the kernel's size. A READ of pages can wait for it, so it must
+/// not share a queue with one that sets the size.
+[[nodiscard]] constexpr QueueId get_size_query_queue_id(NodeId node_id, uint64_t serial) {
+  return uint64_t{1} << 61 | get_bypass_queue_id(node_id, serial);
 }
 
 /// The clock, timers, and the threads for work that can block. Thread-safe.
