@@ -102,6 +102,14 @@ bool VolumeMap::has_room() const {
 ClusterResult<> VolumeMap::check_lost_volumes(const VolumeEntry& volume) const {
   for (const auto& [path, lost] : lost_volumes) {
     if (path == volume.path && lost.group != volume.group) {
+      if (!lost.former_groups.empty()) {
+        std::vector<std::string> names;
+        for (const auto& former_group : lost.former_groups) names.push_back(former_group.first);
+        return tl::make_unexpected(
+            fmt::format("its reassignment from the groups [{}] to \"{}\" is unfinished; pass "
+                        "--reassign with the group whose files you want to keep",
+                        fmt::join(names, ", "), lost.group));
+      }
       return tl::make_unexpected(
           fmt::format("group \"{0}\" held it before etcd lost the volume map; pass --group {0}, or "
                       "--reassign to abandon the files there",
