@@ -4,6 +4,7 @@
 #include "state/arbitration/holders.h"
 #include "state/delegation/recalls.h"
 #include "state/linux_compat/lock_users.h"
+#include "state/model/audit_line.h"
 #include "state/model/file_waits.h"
 #include "state/mutation/audit_records.h"
 #include "state/operations/compound_runner.h"

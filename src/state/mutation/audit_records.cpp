@@ -26,14 +26,6 @@ std::vector<AuditRecord> put_audit_records(ServerState& server, FileId changed_f
   return records;
 }
 
-std::optional<AuditRecord> put_audit_line(ServerState& server, std::string line) {
-  if (line.empty()) return std::nullopt;
-  const uint64_t id = server.next_audit_id++;
-  // No file has this change attribute, so recovery keeps the row.
-  server.store.put_row({id}, AuditEventRow{.previous_change = UINT64_MAX, .line = line});
-  return AuditRecord{id, std::move(line)};
-}
-
 void erase_audit_records(ServerState& server, const std::vector<AuditRecord>& records) {
   for (const AuditRecord& record : records) server.store.erase_row<AuditEventRow>({record.id});
 }

@@ -18,10 +18,6 @@ void erase_audit_records(ServerState& server, const std::vector<AuditRecord>& re
 void publish_audit_records(ServerState& server, LogPosition position,
                            std::vector<AuditRecord> records);
 
-/// For an event that holds whatever follows it in the log. Call it before the change. Stores
-/// nothing if `line` is empty.
-std::optional<AuditRecord> put_audit_line(ServerState& server, std::string line);
-
 /// Passes the stored events whose changes took effect to the observer, and erases the others. Call
 /// it before anything else changes the store.
 void recover_audit_records(ServerState& server);

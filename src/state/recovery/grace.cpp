@@ -6,7 +6,7 @@
 #include "state/linux_compat/lock_users.h"
 #include "state/linux_compat/stale_page_guard.h"
 #include "state/linux_compat/stored_changes.h"
-#include "state/mutation/audit_records.h"
+#include "state/model/audit_line.h"
 #include "state/recovery/bounds_updates.h"
 #include "state/recovery/file_grace.h"
 #include "state/recovery/inherited_directory_leases.h"

@@ -1,6 +1,6 @@
 #include "state/session/leases.h"
 
-#include "state/mutation/audit_records.h"
+#include "state/model/audit_line.h"
 #include "state/session/client_record.h"
 #include "state/session/witness_records.h"
 
