@@ -42,6 +42,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Deadlock detection](design/client/deadlock-detection.md)
 - [Calls that take effect once](design/client/exactly-once.md)
 - [A failed call has no later effect](design/client/failed-calls.md)
+- [The library's share of a handoff](design/client/handoff-cpu-time.md)
 - [C API and Python package](design/client/language-bindings.md)
 - [36,000 clients that start within 3 s](design/client/mass-start.md)
 - [One path for the library's mutations](design/client/mutation-tokens.md)
@@ -64,6 +65,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [The CPU time of a desktop's mount](design/mount/cpu-time-of-a-desktop.md)
 - [Finding and ending a wait](design/mount/finding-a-hang.md)
 - [Which updates a grant waits for](design/mount/grants-wait-for-stale-updates.md)
+- [Taking reads off the request loop](design/mount/helpers-read-ahead.md)
 - [Bulk tools through the mount](design/mount/mount-bulk-tools.md)
 - [What the FUSE mount caches](design/mount/mount-caching.md)
 - [Which kernel copies a mount must refresh](design/mount/mount-change-reports.md)
@@ -96,6 +98,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Repairing a snapshot history](design/replication/history-repair.md)
 - [How clients learn a group's members](design/replication/member-discovery.md)
 - [Members of 0.4.0 and later only](design/replication/minimum-peer-version.md)
+- [A paused standby under commit on all](design/replication/paused-standby.md)
 - [What limits a group between machines](design/replication/replication-data-path.md)
 - [Replicas whose log has forked](design/replication/replication-divergence.md)
 - [Replication: who commits, who may take over](design/replication/replication-protocol.md)
@@ -112,6 +115,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Bounding the memory of connections](design/server/connection-memory.md)
 - [Event loop: epoll or io_uring](design/server/event-loop.md)
 - [The heap reserve](design/server/heap-reserve.md)
+- [The log's mutex and cache misses in the storm](design/server/log-mutex-and-cache-misses.md)
 - [Event loops that lose their CPU](design/server/loop-takeover.md)
 - [A close on a network that is too slow for it](design/server/network-congestion.md)
 - [Bounding the work of one request](design/server/request-cost.md)
@@ -130,6 +134,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Directory leases](design/state/directory-leases.md)
 - [Entry leases](design/state/entry-leases.md)
 - [One version of the private extensions](design/state/extension-version.md)
+- [A first visit still waits for the log](design/state/first-visits.md)
 - [The handoff in the callback's reply](design/state/handoff-in-the-reply.md)
 - [The server as witness for its own host's mount](design/state/host-witness.md)
 - [Draining a kernel client before its lock passes on](design/state/kernel-client-drain.md)
@@ -160,17 +165,20 @@ reviewer's list of the limits in the manual of 0.5.0.
 
 - [The block store](design/storage/block-store.md)
 - [Commit latency while checkpoints run](design/storage/checkpoint-latency.md)
+- [Checkpoints behind a backlog of writeback](design/storage/checkpoints-behind-a-backlog.md)
 - [The rate of locked durable updates](design/storage/durable-update-rate.md)
 - [An epoch ID also records where the previous epoch ended](design/storage/epoch-ends.md)
 - [A random ID for each epoch](design/storage/epoch-ids.md)
 - [One log with group commit](design/storage/group-commit-log.md)
 - [A log that grows with the store](design/storage/log-growth.md)
+- [The model of 2 TB, and the device without the store](design/storage/model-of-dense-files.md)
 - [Nearly full disks, and file systems without non-blocking reads](design/storage/nearly-full-disks-and-zfs.md)
 - [The store applies a burst at once](design/storage/no-burst-buffer.md)
 - [A commit takes one sync](design/storage/one-sync-commit.md)
 - [Writers past the store's capacity](design/storage/ordered-write-admission.md)
 - [The store during the storm](design/storage/peaks-of-load.md)
 - [Exact usage, quotas, and space for overwrites](design/storage/quotas.md)
+- [The queue of writes was its own bottleneck](design/storage/retries-of-queued-writes.md)
 - [Scattered updates of large files](design/storage/scattered-updates.md)
 - [`.snapshot`, schedules and the space of snapshots](design/storage/snapshot-directory.md)
 - [A year of snapshots](design/storage/snapshot-history.md)
@@ -269,6 +277,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [`admin locks` named the holder's parent (6.15)](bugs/admin/lock-named-after-the-parent.md)
 - [The monitor buffered any request, and six slow peers blocked it](bugs/admin/monitor-requests-without-bounds.md)
 - [Renames got ENOSPC while the pool had free space](bugs/admin/renames-refused-with-free-space.md)
+- [A crash lost the events of revocations and commands (67.14)](bugs/admin/revocation-events-lost-in-a-crash.md)
 - [`recall` and `locks` on a symbolic link reported success](bugs/admin/symbolic-link-matched-no-file.md)
 - [Zero-padded numbers were read as octal](bugs/admin/zero-padded-numbers-were-octal.md)
 
@@ -450,6 +459,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Cluster commands reported success for a lost or unchanged volume (15.11, 15.12)](bugs/cluster/commands-hid-lost-or-unchanged-volumes.md)
 - [A direct client listed a private directory above volumes](bugs/cluster/direct-client-listed-a-private-parent.md)
 - [One distant mount wrote to etcd without end (66.8)](bugs/cluster/distant-mount-filled-etcd.md)
+- [After a failed reassignment, add-volume named the wrong group (79.2)](bugs/cluster/failed-reassignment-named-the-wrong-group.md)
 - [A kernel client's fence missed a group that it had entered under another host name (63.4)](bugs/cluster/fence-missed-another-host-name.md)
 - [Other groups refused the server's own mount (7.4)](bugs/cluster/host-mount-refused-by-other-groups.md)
 - [While the map was lost, the groups forgot their volumes (46.4, 46.5)](bugs/cluster/lost-map-forgot-the-volumes.md)
@@ -465,7 +475,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A reload returned before another server had its rules](bugs/cluster/reload-preceded-the-copy-of-its-rules.md)
 - [A replaced primary edited the volume map (8.11, fixed)](bugs/cluster/replaced-primary-edited-the-volume-map.md)
 - [A restore of etcd ended a kernel client's fence in the other groups (63.8)](bugs/cluster/restored-etcd-ended-a-fence.md)
-- [A restored etcd brings back the earlier permissions above a volume (open)](bugs/cluster/restored-etcd-returns-parent-permissions.md)
+- [A restored etcd brought back the earlier permissions above a volume](bugs/cluster/restored-etcd-returns-parent-permissions.md)
 - [A restored group passed a kernel client's lock on without a fence (63.9)](bugs/cluster/restored-group-fenced-no-kernel-client.md)
 - [A restore recreated a volume's root as a plain directory (6.41)](bugs/cluster/restored-volume-root-was-a-plain-directory.md)
 - [After a switchover of the root group, unlocks waited for unrelated groups (43.4)](bugs/cluster/root-switchover-forgot-host-lists.md)
@@ -581,6 +591,8 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [An orphan of a lock holder passed the mount's fence](bugs/mount/orphan-passed-the-fence.md)
 - [Another process's mapping was stale after a grant (62.5)](bugs/mount/other-process-mapping-stale-after-grant.md)
 - [A mount's own working directory kept it fenced (62.13)](bugs/mount/own-working-directory-kept-mount-fenced.md)
+- [A page read deadlocked with the mount's report of a size (78.2)](bugs/mount/page-read-deadlocked-with-size-report.md)
+- [A path gave ESTALE after another client had renamed two of its components (78.1)](bugs/mount/path-with-two-moved-names-gave-estale.md)
 - [A predicted open outlived a `stat` or an `unlink` (62.29, 68.17)](bugs/mount/predicted-open-outlived-other-calls.md)
 - [`revoke --pid` could deadlock with an execve (9.16)](bugs/mount/process-revocation-blocked-execve.md)
 - [`revoke --pid` delayed every unlock of the mount](bugs/mount/process-revocation-delayed-all-unlocks.md)
@@ -593,6 +605,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A removal emptied the descriptors of a moved directory (4.4)](bugs/mount/removal-of-a-moved-directory.md)
 - [Extended attributes of a removed directory gave `ESTALE` (62.31)](bugs/mount/removed-directory-attributes-gave-estale.md)
 - [A rename in the root deadlocked with a write after an eviction (62.8)](bugs/mount/rename-deadlocked-with-write-after-eviction.md)
+- [An open through /proc/self/fd ignored another client's chmod (78.3)](bugs/mount/reopen-ignored-changed-mode.md)
 - [A revoked mount reopened a file as another user (62.24)](bugs/mount/reopen-used-another-users-credentials.md)
 - [A restarted mount had no fence](bugs/mount/restarted-mount-had-no-fence.md)
 - [A revocation froze a mount with many locked files (62.16)](bugs/mount/revocation-of-many-files-froze-mount.md)
@@ -638,7 +651,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A damaged last copy was erased](bugs/replication/damaged-last-copy-was-erased.md)
 - [An earlier version rejoined an upgraded group](bugs/replication/earlier-version-rejoined-an-upgraded-group.md)
 - [An empty member of 0.3.0 stops a half-upgraded pair (7.24, open, not attempted)](bugs/replication/empty-earlier-member-stops-a-pair.md)
-- [etcd's failure during a switchover leaves no primary (46.12, open)](bugs/replication/etcd-failure-during-a-switchover.md)
+- [etcd's failure during a switchover left no primary (46.12)](bugs/replication/etcd-failure-during-a-switchover.md)
 - [Five leads in groups (46.8, 46.10 to 46.12)](bugs/replication/five-leads-in-groups.md)
 - [A full or restored etcd stopped a switchover](bugs/replication/full-etcd-stopped-a-switchover.md)
 - [A member that a snapshot had filled never caught up (5.24)](bugs/replication/full-member-never-caught-up.md)
@@ -686,6 +699,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A primary whose disk stalled stayed while clients only read (65.10)](bugs/replication/stalled-reads-kept-their-primary.md)
 - [A standby trusted a primary without its lease (7.13)](bugs/replication/standby-trusted-a-primary-without-its-lease.md)
 - [A standby with an equal disk deadlocked](bugs/replication/standby-with-an-equal-disk-deadlocked.md)
+- [A standby without a free block stopped all commits (46.10)](bugs/replication/standby-without-a-free-block-stopped-commits.md)
 - [One standby without etcd blocked every handover (65.11)](bugs/replication/standby-without-etcd-blocked-handovers.md)
 - [A primary with one starved standby does not hand over (7.21, open, attempt failed)](bugs/replication/starved-only-standby-gets-no-handover.md)
 - [A switchover excludes the last member of 0.3.0 (7.22)](bugs/replication/switchover-excludes-the-earlier-primary.md)
