@@ -359,7 +359,7 @@ void LookupHandler::reply_possible_rename_entry(fuse_req_t request, Inode& direc
         if (known != file) inodes_.detach_directory(file->handle);
       } else if (type == client::FileType::kSymlink ||
                  (type == client::FileType::kRegular && file->open_count == 0)) {
-        inodes_.detach_file(*file);
+        inodes_.detach_file(*file, /*may_reattach=*/true);
       } else if (restarted_calls_.may_restart_at(call) &&
                  inodes_.try_record_restart(*file, call.directory, source.reply_time)) {
         return static_cast<void>(fuse_reply_err(request, ESTALE));

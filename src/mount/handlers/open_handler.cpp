@@ -145,8 +145,10 @@ void OpenHandler::detach_if_revoked(const client::Handle& file) {
 void OpenHandler::finish_open(const Open& open, client::File file, uint64_t open_token) {
   const bool is_create = !open.name.empty();
   if (allows_shared_mappings_) detach_if_revoked(file.get_node().handle);
-  // The kernel repeats the LOOKUP, which gives it the new node ID.
-  if (!is_create && inodes_.get_inode(open.node_id).is_detached) {
+  // After ESTALE the kernel repeats the LOOKUP, which gives it the new node ID. A bind mount or an
+  // O_PATH descriptor has no name to look up.
+  if (Inode& opened = inodes_.get_inode(open.node_id);
+      !is_create && opened.is_detached && !inodes_.try_reattach_file(opened)) {
     return static_cast<void>(fuse_reply_err(open.request, ESTALE));
   }
   fuse_file_info info{};

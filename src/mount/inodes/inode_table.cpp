@@ -140,10 +140,27 @@ std::vector<client::Handle> InodeTable::find_handles(
   return handles;
 }
 
-void InodeTable::detach_file(Inode& file) {
+void InodeTable::detach_file(Inode& file, bool may_reattach) {
   const std::lock_guard lock(mutex_);
   file.is_detached = true;
+  file.may_reattach = may_reattach;
   detach_inode(file.handle);
+}
+
+bool InodeTable::try_reattach_file(Inode& file) {
+  const std::lock_guard lock(mutex_);
+  if (!file.may_reattach) return false;
+  const std::pair key{file.handle.group_index, file.handle.bytes};
+  if (const auto current = inodes_.find(key); current != inodes_.end()) {
+    if (current->second->open_count > 0) return false;
+    current->second->is_detached = true;
+    current->second->may_reattach = true;
+    detach_inode(file.handle);
+  }
+  inodes_[key] = file.shared_from_this();
+  detached_inodes_.erase(file.shared_from_this());
+  file.is_detached = false;
+  return true;
 }
 
 void InodeTable::move_directory(Inode& directory, std::pair<fuse_ino_t, std::string> location) {

@@ -42,7 +42,9 @@ class InodeTable {
   [[nodiscard]] std::vector<client::Handle> find_handles(
       const std::function<bool(const Inode&)>& predicate);
   /// Makes the next `add_reference` of that file use a new node ID, which has other cached pages.
-  void detach_file(Inode& file);
+  void detach_file(Inode& file, bool may_reattach = false);
+  /// Makes the detached `file` current again, unless it may not be or the current inode is open.
+  [[nodiscard]] bool try_reattach_file(Inode& file);
 
   /// These track where the kernel has each directory, of which it allows only one entry.
   void set_location(Inode& directory, fuse_ino_t parent, std::string_view name);

@@ -96,6 +96,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::atomic<uint64_t> watched_generation = 0;
   /// A file that has another node ID now. All descriptions of this one are lost.
   std::atomic<bool> is_detached = false;
+  /// It was not open when it was detached, so it can become the file's inode again.
+  std::atomic<bool> may_reattach = false;
   std::atomic<bool> is_wal_index = false;  ///< SQLite has requested a lock on it.
   WalIndexMemory wal_index_memory;
 
