@@ -100,18 +100,25 @@ void DataHandler::allocate_range(fuse_req_t request, fuse_ino_t node_id, int mod
       reply(error_number == EDQUOT || error_number == ENOSPC ? client::Result<void>{} : result);
     });
   };
-  const auto punch_hole = [=, this, &inode] {
-    file.deallocate_async(range, [=, this, &inode](const client::Result<void>& result) {
+  const auto drop_pages = [=, this, &inode](const std::function<void()>& next) {
+    inode.is_allocation_awaiting_pages = true;
+    mapping_handler_.drop_changed_pages(inode, range, [next, &inode] {
+      inode.is_allocation_awaiting_pages = false;
+      next();
+    });
+  };
+  const auto punch_hole = [=] {
+    file.deallocate_async(range, [=](const client::Result<void>& result) {
       if (!result) return reply(result);
-      mapping_handler_.drop_changed_pages(inode, range, allocate_again);
+      drop_pages(allocate_again);
     });
   };
   if (!extends_file) return punch_hole();
   // A quota could refuse to allocate a hole again, but refuses no write to an allocated range. Only
   // a full disk does, which still accepts a hole.
-  const auto finish_writes = [=, this, &inode](const client::Result<void>& result) {
+  const auto finish_writes = [=](const client::Result<void>& result) {
     if (!result && client::get_errno(result.error()) == ENOSPC) return punch_hole();
-    mapping_handler_.drop_changed_pages(inode, range, [=] { reply(result); });
+    drop_pages([=] { reply(result); });
   };
   // The allocation comes first, so that a lack of space fails the call before any data is gone.
   file.allocate_async(range, [=](const client::Result<void>& allocated) {

@@ -92,7 +92,8 @@ void PageReadHandler::finish_read(const std::shared_ptr<PageRead>& read,
 // copy it takes no size at all, and after their reply those calls wait for the read's pages.
 void PageReadHandler::confirm_short_read(const std::shared_ptr<PageRead>& read, size_t read_size) {
   const auto retry = [=, this] {
-    if (read_size == 0 && read->inode->kernel_size.is_resizing()) {
+    if (read_size == 0 && read->inode->kernel_size.is_resizing() &&
+        !read->inode->is_allocation_awaiting_pages) {
       // That call does not wait for the pages yet, and its result can make them exist.
       read->ignored_report_count = 0;
       read->retry_count = std::min(read->retry_count, kMaxRetryCountDuringResize);

@@ -98,6 +98,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::atomic<bool> is_detached = false;
   /// It was not open when it was detached, so it can become the file's inode again.
   std::atomic<bool> may_reattach = false;
+  /// A fallocate waits for a drop of pages, which can be queued behind one that waits for a READ.
+  std::atomic<bool> is_allocation_awaiting_pages = false;
   std::atomic<bool> is_wal_index = false;  ///< SQLite has requested a lock on it.
   WalIndexMemory wal_index_memory;
 
