@@ -42,12 +42,18 @@ class InodeTable {
   [[nodiscard]] std::vector<client::Handle> find_handles(
       const std::function<bool(const Inode&)>& predicate);
   /// Makes the next `add_reference` of that file use a new node ID, which has other cached pages.
-  void detach_file(Inode& file);
+  void detach_file(Inode& file, bool may_reattach = false);
+  /// Makes the detached `file` current again, unless it may not be or the current inode is open.
+  [[nodiscard]] bool try_reattach_file(Inode& file);
 
   /// These track where the kernel has each directory, of which it allows only one entry.
   void set_location(Inode& directory, fuse_ino_t parent, std::string_view name);
   /// For a LOOKUP that has found no directory.
   void clear_location(fuse_ino_t parent, const std::string& name);
+  /// Records that a LOOKUP in `parent` that has found `file` restarts its call. Returns false
+  /// instead if that of `parent` or an ancestor has since `since_time`: the kernel restarts a call
+  /// only once.
+  [[nodiscard]] bool try_record_restart(Inode& file, fuse_ino_t parent, TimePoint since_time);
   /// Empty for the root.
   [[nodiscard]] std::string get_name(const Inode& directory);
   /// Null if the kernel has no directory there.

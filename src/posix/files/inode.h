@@ -96,6 +96,10 @@ struct Inode : std::enable_shared_from_this<Inode> {
   std::atomic<uint64_t> watched_generation = 0;
   /// A file that has another node ID now. All descriptions of this one are lost.
   std::atomic<bool> is_detached = false;
+  /// It was not open when it was detached, so it can become the file's inode again.
+  std::atomic<bool> may_reattach = false;
+  /// A fallocate waits for a drop of pages, which can be queued behind one that waits for a READ.
+  std::atomic<bool> is_allocation_awaiting_pages = false;
   std::atomic<bool> is_wal_index = false;  ///< SQLite has requested a lock on it.
   WalIndexMemory wal_index_memory;
 
@@ -119,6 +123,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   uint64_t lookup_count = 0;
   std::pair<NodeId, std::string> location;  ///< Of a directory: its parent and name.
   std::weak_ptr<Inode> parent;              ///< Of `location`.
+  /// Of a directory: when a LOOKUP of its new name last restarted a call of unknown type.
+  TimePoint restart_time;
   /// Set while the kernel may still have the directory in its previous parent: the threads whose
   /// LOOKUP has reported the new one, each with the hash of its system call.
   std::optional<absl::flat_hash_map<pid_t, size_t>> moving_calls;
