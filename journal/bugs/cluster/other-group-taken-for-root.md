@@ -27,7 +27,7 @@ counts as a root group. Answers with different stores are of one group if their 
 **Cost.** A list with one reused address of another root group no longer connects. A silent address that no member lists delays each
 `connect` by 0.4 s.
 
-**No fix** exists if the client reaches only the other group (`--other-root --silent-root`): it gets the answers of a group that has
+**No fix** exists without a new client setting, such as an expected store ID, if the client reaches only the other group (`--other-root --silent-root`): it gets the answers of a group that has
 replaced its third member, with which it must connect. Its configuration holds nothing but the addresses.
 
 **Tests.** The script with `--other-root`, `StoreSelectionTest.TwoRootGroupsSelectNothingAlsoIfOneHasMostAddresses`.

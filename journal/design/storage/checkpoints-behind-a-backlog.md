@@ -63,7 +63,20 @@ device carried from 25,000 to 80,000 updates a second within minutes. Runs on th
 `UnsyncedWritesTest` and `BlockFilesTest` show that the ranges cover every sealed write and that an error of `msync` stops the store. `MemoryDisk` loses the writes after a seal at a power loss.
 No real power loss was run behind a backlog, so that `msync` makes a range durable rests on Linux's `mm/msync.c`.
 
-## The floor is not shown
+## Ten minutes at the floor
+
+One run each, on 10 AMD EPYC cores of a quiet machine and its disk, with `--files 40000 --records 12800 --uniform --no-reads --cold --rate 40000`. Both stores have the [corrected model](model-of-dense-files.md).
+
+| | Seconds | Update p50, ms | p99 | Longest | CPU time for each, us | Most log in use, MiB |
+|---|---|---|---|---|---|---|
+| After (98c1b15a) | 600 | 1.2 | **8.2** | 47 | 34.2 | 98 |
+| Before (1a82feb3) | 180 | 1.8 | 10.7 | 26 | 33.9 | 78 |
+| The device alone: `pattern` | 180 | 0.42 | 1.2 | 7.3 | | |
+
+The floor, a p99 of 50 ms, is met. **It is not this change that meets it**: the earlier store did too, for three minutes. The 6.6 s of 0.5.0 came from a device that stalled for 1.6 s, and from a model
+that did more work for each update; their shares are unknown. 70,000 a second was not run.
+
+## On a busy host
 
 One run of the whole model at 40,000 a second for 45 s, on 10 cores, had a p50 of 44 ms and a p99 of 3.7 s. The hypervisor took 74 s of CPU time from the machine during it and its set-up.
 No wait exceeded 50 ms in the first 10 s and the last 11 s. For 11 s between them the store completed 20,000 to 35,000 a second, and it then drained the queue at about 60,000.
