@@ -18,7 +18,7 @@ constexpr uint64_t kPreparedSize = 8 << 20;
 constexpr uint64_t kPreparationStepSize = 512 << 10;
 /// A burst is an eighth of the pool, up to what a close writes before checkpoints free any blocks.
 constexpr uint64_t kMaxBurstSize = 640 << 20;
-/// Longer than a burst whose writes stay in memory.
+/// A pool that has not grown by a step for this long counts as hardly written.
 constexpr std::chrono::milliseconds kQuietDuration{2000};
 /// If the pages of a step take less, the writer allocates them more cheaply itself, as large
 /// folios.
