@@ -3,11 +3,13 @@
 
 The mount runs in a PID namespace of its own, so it takes the LOOKUP of the new name for the target
 of a rename, and gives the file a new node ID. Neither reference has a name to look up again.
+With --open the file is also open under its new name.
 With --control the mount can trace its callers.
 """
 
 import os
 import subprocess
+import sys
 
 from harness import (
     IS_CONTROL,
@@ -32,6 +34,8 @@ def reopen_moved_file():
             descriptor = os.open(mount / "source", os.O_PATH)
             os.rename(other / "source", other / "target")
             os.stat(mount / "target")
+            if "--open" in sys.argv:
+                os.open(mount / "target", os.O_RDONLY)
             paths = bound_path, f"/proc/self/fd/{descriptor}"
             return [b"data"] * 2, [get_outcome(lambda: read_file(path)) for path in paths]
         finally:

@@ -3,10 +3,12 @@
 
 The mount runs in a PID namespace of its own, so it takes the first LOOKUP of each new name for the
 target of a rename, and fails it. The kernel repeats a call only once.
+With --symlink a symbolic link leads from one renamed directory to its renamed sibling.
 With --control the mount can trace its callers.
 """
 
 import os
+import sys
 
 from harness import (
     IS_CONTROL,
@@ -41,4 +43,16 @@ def use_moved_paths():
         return "failed calls: {}", f"failed calls: {failures}"
 
 
-run_scenario(use_moved_paths)
+def follow_link_between_moved_directories():
+    with Deployment() as deployment:
+        mount = deployment.start_mount("first", prefix=() if IS_CONTROL else UNTRACEABLE_PREFIX)
+        other = deployment.start_mount("other")
+        for name in "programs", "data":
+            os.mkdir(other / f"{name}.new")
+            os.stat(mount / f"{name}.new")
+            os.rename(other / f"{name}.new", other / name)
+        os.symlink("../data", other / "programs/data")
+        return [], get_outcome(lambda: os.listdir(mount / "programs/data"))
+
+
+run_scenario(follow_link_between_moved_directories if "--symlink" in sys.argv else use_moved_paths)

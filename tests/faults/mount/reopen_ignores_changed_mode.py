@@ -3,9 +3,11 @@
 
 The LOOKUP of an open with O_PATH prepares a file that no OPEN takes. The reopen sends no LOOKUP, so
 that file answers its permission check and its OPEN. With --control the chmod precedes the O_PATH.
+With --failed-open an open with O_DIRECTORY, which fails, prepares that file.
 """
 
 import os
+import sys
 
 from harness import IS_CONTROL, Deployment, Worker, run_scenario, write_file
 
@@ -23,6 +25,8 @@ def reopen_file():
         if IS_CONTROL:
             os.chmod(other / "secret", 0o600)
         user.check_code(f"secret = os.open({mount / 'secret'!r}, os.O_PATH)")
+        if "--failed-open" in sys.argv:
+            assert user.run_code(f"os.open({mount / 'secret'!r}, os.O_DIRECTORY)") == "ENOTDIR"
         os.chmod(other / "secret", 0o600)
         write_file(other / "secret", b"password")
         code = "os.read(os.open(f'/proc/self/fd/{secret}', os.O_RDONLY), 100)"
