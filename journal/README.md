@@ -226,6 +226,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [The promise check of release 0.5.0](measurements/promise-check-of-0-5-0.md)
 - [The close at ten times the size](measurements/ten-times-close.md)
 - [The close after the fixes of 0.5.0's faults](measurements/the-close-after-the-fixes-of-0-5-0.md)
+- [The close after the work on speed](measurements/the-close-after-the-speed-work.md)
 - [Where the time goes in a group](measurements/where-the-time-goes-in-a-group.md)
 - [Where the time goes in the close with 1 MiB in each file](measurements/where-the-time-goes-with-1-mib-files.md)
 - [Where the close's time goes](measurements/where-the-time-goes.md)
@@ -581,6 +582,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A revoked store failed a new descriptor's close](bugs/mount/mount-write-back-error-after-revocation.md)
 - [A write-back replaced another client's record with zeros](bugs/mount/mount-write-back-of-kernel-zeros.md)
 - [Mounts that wrote back one file waited for each other](bugs/mount/mount-write-backs-waited-for-each-other.md)
+- [A moved file could not be opened through a bind mount (78.4)](bugs/mount/moved-file-could-not-be-reopened.md)
 - [A file's new owner got `EPERM` beside a preempted lookup (45.4)](bugs/mount/new-owner-beside-preempted-lookup.md)
 - [A file's new owner got `EPERM` after another process's `stat` (45.4)](bugs/mount/new-owner-refused-after-stat.md)
 - [`RWF_NOAPPEND` of an untraceable caller appends (3.10): a failed attempt](bugs/mount/noappend-of-untraceable-caller.md)
@@ -640,6 +642,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A WAL database in a snapshot was unreadable (68.21)](bugs/mount/wal-database-in-snapshot-was-unreadable.md)
 - [Before Linux 6.9, the watchdog kept a killed mount hanging (71.9)](bugs/mount/watchdog-kept-killed-mount-hanging.md)
 - [Writes were acknowledged after a writeback error](bugs/mount/writeback-error-was-delayed.md)
+- [FALLOC_FL_ZERO_RANGE deadlocked with a page read after another client's truncation (78.5)](bugs/mount/zero-range-deadlocked-with-page-read.md)
 - [`FALLOC_FL_ZERO_RANGE` zeroed the range and then failed with `EDQUOT` (41.20)](bugs/mount/zero-range-failed-after-zeroing.md)
 
 ## bugs/replication
