@@ -27,9 +27,7 @@ def make_environment(workspace, shift_seconds):
 
 
 def write_ledger(workspace, server, data):
-    # 0.4.0 leaves its device number on the directory. If another test's mount has reused that
-    # number, a later mount there is fenced.
-    mountpoint = workspace.start_mount(server.address, f"mnt-{server.version}", server.version)
+    mountpoint = workspace.start_mount(server.address, version=server.version)
     write_file(mountpoint + "/ledger", data)
     workspace.stop_mount(mountpoint)
 
