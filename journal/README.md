@@ -869,6 +869,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [The simulator reported an allowed order of two concurrent writes (11.7)](bugs/testing/oracle-read-across-restart.md)
 - [The test of random pauses passed only by its seeds](bugs/testing/random-pauses-passed-by-their-seeds.md)
 - [A test's restart of the server waited for that server](bugs/testing/restart-waited-for-its-own-close.md)
+- [A case of restores shared a mountpoint with 0.4.0](bugs/testing/restore-case-shared-a-mountpoint-with-0-4-0.md)
 - [Review of the checks that were narrowed before 0.3.0 (10.1 to 10.3)](bugs/testing/review-of-narrowed-checks.md)
 - [A test reconnected to a session that had expired](bugs/testing/silent-host-lost-its-session.md)
 - [The SQLite crash test timed out on a busy disk](bugs/testing/sqlite-crash-test-timed-out.md)

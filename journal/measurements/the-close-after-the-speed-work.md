@@ -45,14 +45,22 @@ The timed work of such a run follows 80 GB of writes within seconds, and its poo
 
 **Wrong guess:** that the first touches of memory are the cause. In a profile, page faults took 0.7 cores on a new store and 0.6 on a used one. Most are the generator's own: its clients are forked, and copy their parent's heap as they allocate.
 
-## A probable regression on a new store
+## A possible regression on a new store
 
 Five runs on a new store lacked the [burst buffer](../design/storage/no-burst-buffer.md), and three of them had a median write of 11 to 71 ms. None of the eight with the buffer exceeded 3.5 ms.
 The trial that removed the buffer ran only on a used store, which was a mistake.
 
 The likely mechanism is the disk. With writeback, the storm writes about 450 MB/s instead of 320. In the two slow runs that were sampled, the disk was over 80% busy at 260 to 390 MB/s, where other runs reached 450 at 60%.
 The slow quiet run was already slow before its storm, with a desktops' p99 of 5.2 ms. The [new writeback](../design/storage/checkpoints-behind-a-backlog.md) was not separated from the buffer's removal.
-The next trial is to let writeback yield to commits while the window has room.
+
+**It did not recur in three more runs**, of 849d3814. They alternated with a trial in which writeback waits during a burst until three quarters of its window are used. Each had a new store.
+
+| | Handoff p99 | Desktops' p99 | Durable write, p50 |
+|---|---|---|---|
+| 849d3814 | 13.0, 3.3, 41.8* | 3.5, 2.5, 19.9* | 1.5, 1.3, 4.1* |
+| Writeback waits | 3.6, 3.4, 89.9* | 3.2, 3.0, 35.7* | 1.4, 1.5, 9.4* |
+
+No run had a slow disk, so they cannot show whether waiting helps then, and the trial was not kept. The next one should limit the device's throughput.
 
 ## What stands in the way
 

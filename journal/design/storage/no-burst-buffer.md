@@ -31,6 +31,6 @@ The third row. It equals the buffer's handoff p99 with 200 MiB less memory, and 
 - A CPU of its own needs a spare one, which a server with fewer than ten cores lacks.
 - The trial also made `store-write` and `store-writeback` background threads, and gave `store-admit` a short slice. Those parts were not kept, and not timed separately.
 
-**These runs were all on a used store.** On a new one, the removal is a [probable regression](../../measurements/the-close-after-the-speed-work.md#a-probable-regression-on-a-new-store), because writeback then competes for the disk in the storm.
+**These runs were all on a used store.** On a new one, the removal is a [possible regression](../../measurements/the-close-after-the-speed-work.md#a-possible-regression-on-a-new-store), because writeback then competes for the disk in the storm.
 
 The detector of bursts remains for one purpose: backups, the scrub and maintenance pause during one.

@@ -27,7 +27,9 @@ def make_environment(workspace, shift_seconds):
 
 
 def write_ledger(workspace, server, data):
-    mountpoint = workspace.start_mount(server.address, version=server.version)
+    # 0.4.0 leaves its device number on the directory. If another test's mount has reused that
+    # number, a later mount there is fenced.
+    mountpoint = workspace.start_mount(server.address, f"mnt-{server.version}", server.version)
     write_file(mountpoint + "/ledger", data)
     workspace.stop_mount(mountpoint)
 
