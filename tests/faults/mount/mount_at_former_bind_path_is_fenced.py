@@ -1,0 +1,34 @@
+#!/usr/bin/env python3
+"""A new mount is fenced because another, running mount was once bound to its path.
+
+A directory of the first mount is bound to a path and unmounted from it again, without any use. A
+new mount at that path then refuses every change while any program holds a lock on the first one.
+With --control the directory is bound to a different path.
+"""
+
+import fcntl
+import os
+import subprocess
+import time
+
+from harness import IS_CONTROL, Deployment, common, get_outcome, run_scenario, set_lock, write_file
+
+
+def write_through_new_mount():
+    with Deployment() as deployment:
+        first = deployment.start_mount("first")
+        os.mkdir(first / "reports")
+        bind_path = deployment.get_path("unrelated" if IS_CONTROL else "second")
+        os.mkdir(bind_path)
+        subprocess.run(["mount", "--bind", first / "reports", bind_path], check=True)
+        time.sleep(1)  # The mount reads the mount table asynchronously.
+        subprocess.run(["umount", bind_path], check=True)
+        second = deployment.start_mount("second")
+        write_file(second / "ledger", b"before the lock")
+        set_lock(os.open(first / "guard", os.O_RDWR | os.O_CREAT), fcntl.F_WRLCK)
+        outcome = get_outcome(lambda: write_file(second / "ledger", b"beside the lock"))
+        print(common.run_rangefs("fence-status", second.path).stdout, end="")
+        return "success", outcome or "success"
+
+
+run_scenario(write_through_new_mount)
