@@ -74,7 +74,7 @@ class FaultInjector:
     def record_server_fault(self, name, max_outage_seconds=float("inf")):
         """Yields the process ID of the server or primary, and afterwards waits for recovery."""
         if self.is_single():
-            pid, max_outage_seconds = self.deployment.server.pid, float("inf")
+            pid = self.deployment.server.pid
         else:
             self.primary = self.deployment.wait_for_primary(self.volume)
             self.members = self.deployment.list_members(self.volume)
@@ -208,7 +208,8 @@ class FaultInjector:
             time.sleep(self.generator.uniform(0.5, 1.5))
 
     def stop_server_past_lease(self):
-        with self.record_server_fault("stop_server_past_lease", FAILOVER_SECONDS) as pid:
+        max_outage_seconds = FAILOVER_SECONDS + self.long_seconds * self.is_single()
+        with self.record_server_fault("stop_server_past_lease", max_outage_seconds) as pid:
             with stop_processes(pid):
                 time.sleep(self.long_seconds)
 

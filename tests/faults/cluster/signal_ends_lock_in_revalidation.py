@@ -70,19 +70,28 @@ def interrupt_lock(cluster):
         locker = wait_until(start_revalidation, 60)
     locker.send_signal(SIGNAL_NUMBER)
     try:
-        exit_status = locker.wait(15)
+        exit_status = locker.wait(8)
     except subprocess.TimeoutExpired:
         exit_status = None
     if IS_CONTROL:
         clerk_lock.release()
     template = "exit_status={} is_first_byte_exclusive={} is_second_byte_locked={}"
     expected = template.format(-9 if "--kill" in sys.argv else 3, IS_DOWNGRADE, False)
-    actual = template.format(
-        exit_status,
-        clerk_ledger.test_lock(0, 1, shared=True) is not None,
-        clerk_ledger.test_lock(1, 1) is not None,
-    )
-    return expected == actual, expected, actual
+
+    def describe_locks():
+        return template.format(
+            exit_status,
+            clerk_ledger.test_lock(0, 1, shared=True) is not None,
+            clerk_ledger.test_lock(1, 1) is not None,
+        )
+
+    if (actual := describe_locks()) != expected:
+        return False, expected, actual
+    restore_packets()
+    os.pread(rates, 5, 0)  # Returns once the mount reaches west again.
+    poll_until(lambda: describe_locks() != expected, 2)
+    actual = describe_locks()
+    return expected == actual, expected, f"{actual} after the return of west"
 
 
 run_scenario(interrupt_lock, ["main", "west"])

@@ -61,7 +61,7 @@ def lock_beside_blocked_write_backs():
         with open(clerk / "unrelated", "ab") as file:
             file.write(b"record")
         command = f"set_lock(file, fcntl.F_RDLCK, 0, 6, {fcntl.F_SETLK})"
-        return "success", bystander.run_code(command, timeout=20)
+        return "success", bystander.run_code(command, timeout=3)
 
 
 run_scenario(lock_beside_blocked_write_backs)

@@ -58,7 +58,7 @@ def run_job_across_revocation():
             os.close(os.open(path, os.O_RDONLY))
             os.unlink(second / os.path.basename(path))
         job.send_signal(signal.SIGCONT)
-        output = job.communicate(timeout=30)[0]
+        output = job.communicate(timeout=20)[0]
         status = signal.Signals(-job.returncode).name if job.returncode < 0 else job.returncode
         return (0, "42"), (status, output)
 

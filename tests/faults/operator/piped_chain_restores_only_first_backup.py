@@ -17,6 +17,8 @@ from operator_harness import (
     run_scenario,
 )
 
+REFUSAL = "holds more than one backup"
+
 
 def run_shell(workspace, command):
     return subprocess.run(
@@ -57,14 +59,13 @@ def check_restore(workspace):
         checked = run_shell(
             workspace, '"$RANGEFS" check --backup <(gzip -dc *.rangefs.gz | head -c -100)'
         )
-        print(
-            "check --backup of that stream with a truncated increment: status", checked.returncode
-        )
+        if REFUSAL not in checked.stderr:
+            return False, f"check --backup says {REFUSAL!r}", checked
     result = run_shell(workspace, command)
     print(f"{command}: status {result.returncode}: {result.stderr.strip()}")
-    expected = "the store has b'monday', or the restore fails"
+    expected = f"the store has b'monday', or the restore says {REFUSAL!r}"
     if result.returncode != 0:
-        return True, expected, "the restore fails"
+        return REFUSAL in result.stderr, expected, result.stderr
     run_rangefs(
         "export",
         workspace.get_path("tree"),

@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include "client/core/copy_request.h"
 #include "client/core/namespace_requests.h"
 #include "client/core/sparse_requests.h"
+#include "client/core/xattr_requests.h"
 
 namespace rangefs::simulation {
 namespace {
@@ -23,6 +25,10 @@ Outcome convert_error(const client::Error& error) {
     default:
       return Outcome::kOtherError;
   }
+}
+
+void copy_text(std::string_view text, std::span<std::byte> buffer) {
+  std::ranges::copy(std::as_bytes(std::span{text}), buffer.begin());
 }
 
 }  // namespace
@@ -118,10 +124,68 @@ ScriptedCall ScriptedClient::write_record(const std::string& name, uint64_t inde
   });
 }
 
-ScriptedCall ScriptedClient::truncate_file(const std::string& name) {
+ScriptedCall ScriptedClient::append_record(const std::string& name, std::string_view text) {
+  return start_call<uint64_t>(name, text, [&](auto& core, auto buffer, auto callback) {
+    core.append(files_.at(name), buffer, client::Stability::kStable, host_.read_clock(), callback);
+  });
+}
+
+ScriptedCall ScriptedClient::copy_record(const std::string& source_name, const std::string& name,
+                                         uint64_t index) {
+  const client::CopySource source{files_.at(source_name), get_record_range(index)};
+  return start_call<uint64_t>(name, "", [&](auto& core, auto /*buffer*/, auto callback) {
+    core.execute(host_.read_clock(), [&](client::CoreState& state) {
+      client::copy_range(state, files_.at(name), source, source.range.offset, nullptr, callback);
+    });
+  });
+}
+
+ScriptedCall ScriptedClient::truncate_file(const std::string& name, uint64_t record_count) {
+  const client::AttributeChanges changes{.size = record_count * kScenarioRecordSize};
   return start_call<client::Attributes>(name, "", [&](auto& core, auto /*buffer*/, auto callback) {
     core.execute(host_.read_clock(), [&](client::CoreState& state) {
-      client::set_attributes(state, files_.at(name), {.size = 0}, callback);
+      client::set_attributes(state, files_.at(name), changes, callback);
+    });
+  });
+}
+
+ScriptedCall ScriptedClient::count_records(const std::string& name) {
+  return start_call<client::Attributes>(name, "", [&](auto& core, auto buffer, auto callback) {
+    core.execute(host_.read_clock(), [&](client::CoreState& state) {
+      client::get_attributes(
+          state, files_.at(name), [=](client::Result<client::Attributes> result) {
+            if (result) copy_text(std::to_string(result->size / kScenarioRecordSize), buffer);
+            callback(result);
+          });
+    });
+  });
+}
+
+ScriptedCall ScriptedClient::change_attribute(const std::string& name,
+                                              const client::ExtendedAttributeChange& change) {
+  return start_call<void>(name, "", [&](auto& core, auto /*buffer*/, auto callback) {
+    core.execute(host_.read_clock(), [&](client::CoreState& state) {
+      client::change_extended_attribute(state, files_.at(name)->node.handle, change, {}, callback);
+    });
+  });
+}
+
+ScriptedCall ScriptedClient::read_attribute(const std::string& name, std::string_view attribute) {
+  return start_call<std::string>(name, "", [&](auto& core, auto buffer, auto callback) {
+    core.execute(host_.read_clock(), [&](client::CoreState& state) {
+      client::get_extended_attribute(state, files_.at(name)->node.handle, attribute, {},
+                                     [=](const client::Result<std::string>& result) {
+                                       if (result) copy_text(*result, buffer);
+                                       callback(result);
+                                     });
+    });
+  });
+}
+
+ScriptedCall ScriptedClient::allocate_record(const std::string& name, uint64_t index) {
+  return start_call<void>(name, "", [&](auto& core, auto /*buffer*/, auto callback) {
+    core.execute(host_.read_clock(), [&](client::CoreState& state) {
+      client::allocate_range(state, files_.at(name), get_record_range(index), callback);
     });
   });
 }

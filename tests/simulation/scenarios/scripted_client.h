@@ -49,7 +49,16 @@ class ScriptedClient final : public CoreHost {
   [[nodiscard]] ScriptedCall write_record(const std::string& name, uint64_t index,
                                           std::string_view text,
                                           client::Stability stability = client::Stability::kStable);
-  [[nodiscard]] ScriptedCall truncate_file(const std::string& name);
+  [[nodiscard]] ScriptedCall append_record(const std::string& name, std::string_view text);
+  [[nodiscard]] ScriptedCall copy_record(const std::string& source_name, const std::string& name,
+                                         uint64_t index);
+  [[nodiscard]] ScriptedCall truncate_file(const std::string& name, uint64_t record_count = 0);
+  /// The call's text is the number of records.
+  [[nodiscard]] ScriptedCall count_records(const std::string& name);
+  [[nodiscard]] ScriptedCall change_attribute(const std::string& name,
+                                              const client::ExtendedAttributeChange& change);
+  [[nodiscard]] ScriptedCall read_attribute(const std::string& name, std::string_view attribute);
+  [[nodiscard]] ScriptedCall allocate_record(const std::string& name, uint64_t index);
   [[nodiscard]] ScriptedCall deallocate_record(const std::string& name, uint64_t index);
   /// Opens the file and locks the record, and fails the test unless both succeed at once.
   void open_and_lock(const std::string& name, uint64_t index);
