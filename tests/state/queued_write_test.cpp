@@ -28,5 +28,30 @@ TEST_F(QueuedWriteTest, TheRetryIsATaskOfTheConnection) {
   EXPECT_EQ(store->get_metadata(file_id).value().size, kRecordSize + 1);
 }
 
+TEST_F(QueuedWriteTest, TheRetriesOfOneFileRunInOrder) {
+  constexpr uint32_t kUndelegated = kShareBoth | kWantNoDelegation;
+  TestClient& first = add_client("first");
+  TestClient& second = add_client("second");
+  const OpenFile ledger = first.open_file("ledger", kUndelegated);
+  const OpenFile journal = second.open_file("journal", kUndelegated);
+  const FileId file_id = store->lookup_name(kRootFileId, "ledger").value();
+  while (store->write_file(file_id, 0, std::string(kRecordSize, 'd'))) {
+  }
+  const auto send_write = [](TestClient& client, const OpenFile& file, std::string_view data) {
+    return client.send_request(PutFhArgs{file.filehandle}, WriteArgs{.data = data});
+  };
+  const uint32_t first_xid = send_write(first, ledger, "1");
+  const uint32_t second_xid = send_write(second, ledger, "2");
+  const uint32_t journal_xid = send_write(second, journal, "3");
+  std::function<void()> first_retry;
+  first.capture_next_task(first_retry);
+  EXPECT_EQ(second.get_reply(journal_xid).status, Status::kOk);
+  EXPECT_FALSE(second.has_reply(second_xid));
+  ASSERT_TRUE(first_retry);
+  first_retry();
+  EXPECT_EQ(first.get_reply(first_xid).status, Status::kOk);
+  EXPECT_EQ(second.get_reply(second_xid).status, Status::kOk);
+}
+
 }  // namespace
 }  // namespace rangefs::nfs

@@ -24,6 +24,7 @@
 #include "state/model/pause_history.h"
 #include "state/model/server_options.h"
 #include "state/model/statistics.h"
+#include "state/model/write_retry_queue.h"
 
 namespace rangefs {
 
@@ -142,6 +143,7 @@ struct ServerState {
   uint64_t inherited_recall_id = 0;  ///< Of the previous instance's change leases. Constant.
   CoveredFiles covered_files;
   FileReservations file_reservations;
+  const std::shared_ptr<WriteRetryQueue> write_retries = std::make_shared<WriteRetryQueue>();
   KernelClientRecords kernel_clients;
   std::atomic<uint64_t> snapshot_stateid_count = 0;
   /// Keeps a name bound to one file from its lookup to its removal or creation.

@@ -27,8 +27,9 @@ NfsResult<LogPosition> queue_if_blocked(Compound& compound, Store& store,
   // would limit them all to that thread's rate. `wake` keeps the connection alive.
   store.queue_write(
       compound.progress.write_ticket, byte_count,
-      [connection = compound.connection.get(), wake = make_wake_callback(compound)]() mutable {
-        connection->run_task(std::move(wake));
+      [retries = compound.get_server().write_retries, file_id = compound.current.file_id,
+       connection = compound.connection.get(), wake = make_wake_callback(compound)]() mutable {
+        retries->add_retry(file_id, *connection, std::move(wake));
       });
   return Failure{kSuspended};
 }
