@@ -63,7 +63,7 @@ device carried from 25,000 to 80,000 updates a second within minutes. Runs on th
 `UnsyncedWritesTest` and `BlockFilesTest` show that the ranges cover every sealed write and that an error of `msync` stops the store. `MemoryDisk` loses the writes after a seal at a power loss.
 No real power loss was run behind a backlog, so that `msync` makes a range durable rests on Linux's `mm/msync.c`, and on one trace: on ext4, the call enters `ext4_sync_file`, writes the data and flushes the device.
 A model tester ran about 400 restarts behind a backlog, after kills, simulated power losses, failed syncs and full disks, with a shim that intercepts `msync`. None lost a write, and a control that ignores
-`msync` failed in its first round. The shims in `tests/` do not intercept it yet.
+`msync` failed in its first round. `store/power_loss_behind_backlog` now [does the same](../../bugs/testing/shims-missed-range-syncs.md) in CI.
 
 ## Ten minutes at the floor
 

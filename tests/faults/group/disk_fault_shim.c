@@ -8,8 +8,11 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/uio.h>
 #include <unistd.h>
+
+#include "../mapped_file.h"
 
 // Returns whether the file is unreadable.
 static int apply_fault(int descriptor, int needs_device) {
@@ -44,6 +47,16 @@ int fsync(int descriptor) {
 int fdatasync(int descriptor) {
   apply_fault(descriptor, 1);
   return CALL_NEXT(fdatasync, descriptor);
+}
+
+int msync(void* address, size_t length, int flags) {
+  uint64_t offset = 0;
+  const int descriptor = open_mapped_file(address, &offset);
+  if (descriptor >= 0) {
+    apply_fault(descriptor, 1);
+    close(descriptor);
+  }
+  return CALL_NEXT(msync, address, length, flags);
 }
 
 int sync_file_range(int descriptor, off64_t offset, off64_t length, unsigned flags) {

@@ -18,6 +18,8 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include "../mapped_file.h"
+
 enum {
   READ = 1,
   WRITE = 2,
@@ -27,6 +29,7 @@ enum {
   OPEN = 32,
   DEVICE_READ = 64,
   SEEK = 128,
+  RANGE_SYNC = 256,
   RULE_COUNT = 8
 };
 
@@ -93,7 +96,10 @@ static int is_recorded(const char* path) {
          !strstr(path, "audit") && !strstr(path, "/reserve");
 }
 
-// Hold undo_mutex. A record is: kind, inode, offset, file size, length, bytes.
+enum { OLD_BYTES_RECORD = 1, FILE_SYNC_RECORD, FILE_SYSTEM_SYNC_RECORD, RANGE_SYNC_RECORD };
+
+// Hold undo_mutex. A record is: kind, inode, offset, file size, length, bytes. The offset of a sync
+// is the size of the undo log at its start. The bytes of a range sync are its offset and length.
 static void append_record(uint64_t kind, int descriptor, uint64_t offset, void* bytes,
                           uint64_t length) {
   struct stat status;
@@ -108,7 +114,7 @@ static void record_old_bytes(int descriptor, uint64_t offset, uint64_t length) {
   void* bytes = aligned_alloc(4096, (length + 4096) / 4096 * 4096);
   memset(bytes, 0, length);
   syscall(SYS_pread64, descriptor, bytes, length, offset);
-  append_record(1, descriptor, offset, bytes, length);
+  append_record(OLD_BYTES_RECORD, descriptor, offset, bytes, length);
   free(bytes);
 }
 
@@ -167,20 +173,23 @@ int fallocate(int descriptor, int mode, off_t offset, off_t length) {
 }
 int fallocate64(int, int, off64_t, off64_t) __attribute__((alias("fallocate")));
 
+static uint64_t get_undo_size(void) {
+  pthread_mutex_lock(&undo_mutex);
+  uint64_t size = undo_size;
+  pthread_mutex_unlock(&undo_mutex);
+  return size;
+}
+
 static int sync_descriptor(long number, int descriptor) {
   char path[512];
   get_path(descriptor, path);
-  uint64_t synced_size = 0;
-  if (is_recorded(path)) {
-    pthread_mutex_lock(&undo_mutex);
-    synced_size = undo_size;
-    pthread_mutex_unlock(&undo_mutex);
-  }
+  uint64_t synced_size = get_undo_size();
   if (apply_rules(SYNC, path, 0, INT64_MAX, 1)) return -1;
   int result = syscall(number, descriptor);
   if (result == 0 && is_recorded(path)) {
     pthread_mutex_lock(&undo_mutex);
-    append_record(number == SYS_syncfs ? 3 : 2, descriptor, synced_size, NULL, 0);
+    append_record(number == SYS_syncfs ? FILE_SYSTEM_SYNC_RECORD : FILE_SYNC_RECORD, descriptor,
+                  synced_size, NULL, 0);
     pthread_mutex_unlock(&undo_mutex);
   }
   return result;
@@ -188,6 +197,25 @@ static int sync_descriptor(long number, int descriptor) {
 int fdatasync(int descriptor) { return sync_descriptor(SYS_fdatasync, descriptor); }
 int syncfs(int descriptor) { return sync_descriptor(SYS_syncfs, descriptor); }
 int fsync(int descriptor) { return sync_descriptor(SYS_fsync, descriptor); }
+
+int msync(void* address, size_t length, int flags) {
+  uint64_t range[2] = {0, length};
+  int descriptor = open_mapped_file(address, &range[0]);
+  if (descriptor < 0) return syscall(SYS_msync, address, length, flags);
+  char path[512];
+  get_path(descriptor, path);
+  uint64_t synced_size = get_undo_size();
+  int result = apply_rules(SYNC | RANGE_SYNC, path, range[0], length, 1)
+                   ? -1
+                   : syscall(SYS_msync, address, length, flags);
+  if (result == 0 && (flags & MS_SYNC) && is_recorded(path)) {
+    pthread_mutex_lock(&undo_mutex);
+    append_record(RANGE_SYNC_RECORD, descriptor, synced_size, range, sizeof range);
+    pthread_mutex_unlock(&undo_mutex);
+  }
+  close(descriptor);
+  return result;
+}
 
 off_t lseek(int descriptor, off_t offset, int whence) {
   char path[512];

@@ -441,6 +441,7 @@ class DiskFaults:
 
     # DEVICE_READ leaves out the reads that the page cache serves.
     READ, WRITE, SYNC, WRITEBACK, ALLOCATE, OPEN, DEVICE_READ, SEEK = 1, 2, 4, 8, 16, 32, 64, 128
+    RANGE_SYNC = 256  # Only msync, which SYNC includes.
     RULE = struct.Struct("<IIqQQIIQ64s")
     RULE_COUNT = 8
 

@@ -1,9 +1,10 @@
 // For LD_PRELOAD. While the file $SYNC_FAULT_TRIGGER exists, the call that $SYNC_FAULT_CALL names
 // misbehaves. fdatasync does nothing and fails with errno $SYNC_FAULT_ERRNO, or succeeds if that is
-// 0, on files whose path ends with $SYNC_FAULT_PATH. For preadv2, one read with RWF_NOWAIT returns
-// 0 and removes the trigger file. For sync_file_range, one call that waits fails with EIO and
-// removes it. "zfs" imitates that file system: RWF_NOWAIT is unsupported, no page is resident, and
-// posix_fallocate reserves nothing. A read of the pool outside the store's threads is then printed.
+// 0, on files whose path ends with $SYNC_FAULT_PATH; msync counts as fdatasync. For preadv2, one
+// read with RWF_NOWAIT returns 0 and removes the trigger file. For sync_file_range, one call that
+// waits fails with EIO and removes it. "zfs" imitates that file system: RWF_NOWAIT is unsupported,
+// no page is resident, and posix_fallocate reserves nothing. A read of the pool outside the store's
+// threads is then printed.
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -18,6 +19,8 @@
 #include <cstdlib>
 #include <cstring>
 #include <string_view>
+
+#include "../../faults/mapped_file.h"
 
 namespace {
 
@@ -47,6 +50,19 @@ extern "C" int fdatasync(int descriptor) {
     return static_cast<int>(syscall(SYS_fdatasync, descriptor));
   }
   errno = std::atoi(error_number);
+  return errno == 0 ? 0 : -1;
+}
+
+extern "C" int msync(void* address, size_t size, int flags) {
+  uint64_t offset = 0;
+  const int descriptor =
+      std::getenv("SYNC_FAULT_ERRNO") != nullptr && find_trigger("fdatasync") != nullptr
+          ? open_mapped_file(address, &offset)
+          : -1;
+  const bool is_selected = descriptor >= 0 && has_selected_path(descriptor);
+  if (descriptor >= 0) close(descriptor);
+  if (!is_selected) return static_cast<int>(syscall(SYS_msync, address, size, flags));
+  errno = std::atoi(std::getenv("SYNC_FAULT_ERRNO"));
   return errno == 0 ? 0 : -1;
 }
 
