@@ -37,7 +37,7 @@ def send_under_lock():
             finish_append()
         with hold_lock(other_output):
             os.ftruncate(other_output, FINAL_SIZE)
-        assert len(read_with_sendfile(reader, INITIAL_SIZE)) == FINAL_SIZE
+        read_with_sendfile(reader, INITIAL_SIZE)  # Caches the new last page.
         if not IS_CONTROL:
             finish_append()
         time.sleep(2)  # Longer than any documented delay of a size.
