@@ -7,13 +7,14 @@ import dataclasses
 import errno
 import itertools
 import os
+import threading
 import weakref
 from collections.abc import Callable, Sequence
 from typing import Literal, Self
 
 from rangefs import _native, _signals
 from rangefs._errors import ClientClosedError
-from rangefs._file import File, Lock, convert_range
+from rangefs._file import File, Lock, convert_range, pending_opens
 from rangefs._native import check_status, check_unsigned, encode_text, library
 
 PathLike = str | os.PathLike[str]
@@ -202,9 +203,10 @@ class Client:
         self._files[id(file)] = file
         request = ctypes.c_void_p()
         flags = _OPEN_FLAGS[mode]
-        if mode in ("w+", "x+") and not _signals.may_run_custom_handler():
-            flags |= _native.OPEN_CALLER_WAITS
         try:
+            if mode in ("w+", "x+") and begin_call is library.rangefs_begin_open:
+                flags |= _native.OPEN_CALLER_WAITS
+                pending_opens[id(request)] = (threading.get_ident(), self, request)
             status = begin_call(
                 self._get_handle(),
                 encode_text(path),
@@ -220,6 +222,8 @@ class Client:
             _native.abandon_request(request)
             file.close()
             raise
+        finally:
+            pending_opens.pop(id(request), None)
         check_status(status)
 
     def get_attributes(self, path: PathLike) -> Attributes:

@@ -20,6 +20,9 @@ Data = bytes | bytearray | memoryview
 
 _owner_ids = itertools.count(1)
 
+pending_opens: dict[int, tuple[int, object, ctypes.c_void_p]] = {}
+"""The thread ID, client and request of each open with OPEN_CALLER_WAITS."""
+
 
 def convert_range(offset: int, length: int | None) -> tuple[int, int]:
     check_unsigned("offset", offset)
@@ -69,6 +72,8 @@ class Lock:
                 owner = self._owners.pop()
             except IndexError:
                 return
+            if pending_opens:
+                file._wait_for_interrupted_opens()
             status = library.rangefs_unlock(file._handle, owner, *self._range)
         except BaseException:  # From a signal handler. The unlock can be repeated.
             self._owners.append(self._owner)
@@ -92,6 +97,8 @@ class Lock:
             except IndexError:
                 pass
             else:
+                if pending_opens:
+                    file._wait_for_interrupted_opens()
                 function = library.rangefs_write_and_unlock
                 file._call_library(function, owner, *self._range, *arguments)
         except BaseException:
@@ -139,6 +146,12 @@ class File:
             check_status(function(self._get_handle(), *arguments))
         finally:
             self._calling_threads.remove(thread_id)
+
+    def _wait_for_interrupted_opens(self) -> None:
+        """Keeps the release of a signal handler or finalizer behind its thread's pending open."""
+        for thread_id, client, request in pending_opens.copy().values():
+            if thread_id == threading.get_ident() and client is self._client:
+                _native.wait_for_completion(request, lambda: False)
 
     def lock(
         self,
@@ -329,6 +342,8 @@ class File:
 
     def _release_file(self) -> None:
         self.closed = True
+        if len(self._idle_owners) < len(self._owners):
+            self._wait_for_interrupted_opens()
         # A lock that is granted after its owner is released would stay held, and a read or write
         # would be unguarded. After fork the other threads do not exist, and the file is lost.
         while set(self._calling_threads) - {threading.get_ident()} and not self.is_lost:

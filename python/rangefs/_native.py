@@ -194,14 +194,16 @@ def check_status(status: int) -> None:
         raise _EXCEPTION_TYPES.get(status, OSError)(library.rangefs_get_errno(), message)
 
 
-def wait_for_request(request: c_void_p, is_abandoned: Callable[[], bool]) -> int:
-    """Finishes a pending request and returns its status. Signal handlers run meanwhile.
-
-    The request is cancelled when `is_abandoned` returns true.
-    """
-    while library.rangefs_await_request(request, _SIGNAL_CHECK_INTERVAL_NS) == PENDING:
+def wait_for_completion(request: c_void_p, is_abandoned: Callable[[], bool]) -> None:
+    """Runs signal handlers meanwhile, and cancels `request` when `is_abandoned` returns true."""
+    while request and library.rangefs_await_request(request, _SIGNAL_CHECK_INTERVAL_NS) == PENDING:
         if is_abandoned():
             library.rangefs_cancel_request(request)
+
+
+def wait_for_request(request: c_void_p, is_abandoned: Callable[[], bool]) -> int:
+    """Finishes a pending request and returns its status. See `wait_for_completion`."""
+    wait_for_completion(request, is_abandoned)
     address, request.value = request.value, None
     status: int = library.rangefs_finish_request(address)
     return status

@@ -1,7 +1,6 @@
 """Runs signal handlers while a call of the main thread waits for an unreachable server."""
 
 import ctypes
-import signal
 import threading
 from collections.abc import Callable, Generator
 from typing import Any
@@ -34,14 +33,6 @@ def _run_signal_handlers() -> Generator[int, None, None]:
             return
         except BaseException as error:
             new_errors = [error]
-
-
-def may_run_custom_handler() -> bool:
-    """Whether a wait of this thread can run a handler of the program, which may release a lock."""
-    handlers = map(signal.getsignal, range(1, signal.NSIG))
-    return threading.current_thread() is threading.main_thread() and any(
-        callable(handler) and handler is not signal.default_int_handler for handler in handlers
-    )
 
 
 def raise_handler_exception(status: Any, _function: object, _arguments: object) -> Any:

@@ -15,3 +15,18 @@ referrals.
 **Cost.** A new flag in the C API.
 
 **Tests.** `library/python_truncating_open_stalls_unlocks`.
+
+## With signal handlers
+
+The fix of 75.6 withheld the flag on the main thread of a program with handlers, because a handler may release the guard. Another thread's
+release then waited 9.7 s at a lease of 10 s.
+
+**Fix.** Python always passes the flag, and keeps its promise itself: a release or close on a thread whose open is pending first waits for that
+open. That also covers a finalizer that runs during the wait. `may_run_custom_handler` is deleted.
+
+**Not chosen.** A thread ID in each pending change of the library. A close and `write_and_unlock` end their locks in later steps on other
+threads, so each would have had to carry that ID, and the fast path would have had to read it.
+
+**Cost.** One test of an empty dictionary in each release.
+
+**Tests.** The same script with `--signal-handler`, and `core/signal_handler_unlock_overtakes_truncation`, also with `--close` and `--write`.

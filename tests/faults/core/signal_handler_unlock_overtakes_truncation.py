@@ -6,8 +6,11 @@ delegation of a paused client. The program's SIGTERM handler releases the lock a
 passes RANGEFS_OPEN_CALLER_WAITS, so that unlock does not wait, and the table is truncated under the
 next holder's lock.
 
-With --control the program gets no signal, and releases the lock after its open.
+With --control the program gets no signal, and releases the lock after its open. With --close or
+--write the handler calls `File.close` or `Lock.write_and_release` instead.
 """
+
+import sys
 
 import harness
 
@@ -21,7 +24,9 @@ def read_size_under_lock(environment, is_control):
     program, successor = environment.start_client("program"), environment.start_client("successor")
     for agent in (program, successor):
         agent.run_source("guard = client.open('guard', 'c+', delegation=False)")
-    program.run_source("import signal; signal.signal(signal.SIGTERM, lambda *_: lock.release())")
+    calls = {"--close": "guard.close()", "--write": "lock.write_and_release(b'x')"}
+    call = next((calls[option] for option in sys.argv if option in calls), "lock.release()")
+    program.run_source(f"import signal; signal.signal(signal.SIGTERM, lambda *_: {call})")
     program.run_source("lock = guard.lock()")
     desktop.pause_process()
     program.send_source("client.open('table', 'w+'); lock.release()")
