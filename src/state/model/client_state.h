@@ -192,6 +192,8 @@ struct Client {
   std::atomic<bool> is_revoked = false;
   std::atomic<bool> is_fenced = false;
   std::atomic<bool> is_reclaim_complete = false;
+  std::atomic<bool> has_earlier_state =
+      false;  ///< It had a recovery record at this server's start.
   // Guarded by `mutex`.
   /// By process ID: the CB_REVOKE_PROCESS callbacks that the client has not answered.
   std::set<uint32_t> unconfirmed_revocations;

@@ -266,6 +266,7 @@ void adopt_recovery(ServerState& server, const std::shared_ptr<Client>& client) 
   const std::scoped_lock lock{client->mutex};
   client->recovery = std::move(node.mapped());
   client->record_id = client->recovery->record_id;
+  client->has_earlier_state = true;
   if (client->recovery->verifier != client->get_identifying_verifier()) {
     record_fence_state(server, *client);  // Stores the whole identity.
   }

@@ -30,9 +30,11 @@ void revoke_expired_clients(EventContext& context, const std::shared_ptr<HostUsa
 
 Status check_limits(ServerState& server, const Client& client, int64_t count, size_t limit,
                     bool is_transfer) {
-  const bool is_allowed = static_cast<size_t>(count) < limit * get_limit_factor(is_transfer) &&
-                          has_host_capacity(server, client, is_transfer);
-  return is_allowed ? Status::kOk : Status::kNoSpc;
+  // An earlier server may have granted that state under a higher limit.
+  const bool is_within_limit = (is_transfer && client.has_earlier_state) ||
+                               static_cast<size_t>(count) < limit * get_limit_factor(is_transfer);
+  return is_within_limit && has_host_capacity(server, client, is_transfer) ? Status::kOk
+                                                                           : Status::kNoSpc;
 }
 
 }  // namespace

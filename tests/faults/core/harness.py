@@ -8,6 +8,7 @@ import struct
 import subprocess
 import threading
 import time
+import types
 
 import common
 from common import PROGRAM, HarnessError, wait_until  # noqa: F401
@@ -75,6 +76,25 @@ class Proxy:
                 endpoint.shutdown(socket.SHUT_RDWR)
             except OSError:
                 pass
+
+
+class LimitHidingProxy(Proxy):
+    """Tells its client a lock limit of one million, instead of the server's `lock_limit`."""
+
+    def __init__(self, lock_limit):
+        self.lock_limit = lock_limit
+        super().__init__()
+
+    def _forward_records(self, source, destination, is_from_client):
+        patterns = [] if is_from_client else [struct.pack(">Q", self.lock_limit)]
+
+        def send_record(record):
+            if patterns and patterns[0] in record:
+                record = record.replace(patterns.pop(), struct.pack(">Q", 10**6))
+            destination.sendall(record)
+
+        sender = types.SimpleNamespace(sendall=send_record, shutdown=destination.shutdown)
+        super()._forward_records(source, sender, is_from_client)
 
 
 class Environment(common.Workspace):

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
 """A handoff loses its locks if the server has no room for their owners for 25 s.
 
-Five million owners of one host fill that room. Here a restart with a lower limit does: a program
-has 300 local locks in each of two files, and the server takes 400. A clerk recalls both, and asks
+Five million owners of one host fill that room. Here a proxy hides the limit instead: a program
+has 300 local locks in each of two files, and the server takes 412. A clerk recalls both, and asks
 for a locked record. After 30 s the program closes the first file, so that the second fits.
-With --control the restart keeps the limit.
+With --control the limit is ten times as high.
 """
 
 import time
@@ -15,14 +15,13 @@ LOCK_COUNT = 300
 
 
 def check_locks(environment, is_control):
-    environment.start_server("--max-stateids-per-client", 1000)
-    holder = environment.start_client("holder")
+    limit = 1030 if is_control else 103
+    environment.start_server("--max-stateids-per-client", limit)
+    holder = environment.start_client("holder", harness.LimitHidingProxy(limit).address)
     holder.run_source("files = [client.open(name, 'c+') for name in 'ab']")
     holder.run_source(
         f"locks = [[file.lock(n * 4096, 4096) for n in range({LOCK_COUNT})] for file in files]"
     )
-    environment.stop_server()
-    environment.start_server("--max-stateids-per-client", 1000 if is_control else 100)
     clerk = environment.start_client("clerk")
     clerk.run_source("client.open('a', 'r+').lock(1 << 30, 4096, timeout=20).release()")
     clerk.send_source("client.open('b', 'r+').lock(0, 4096, timeout=30)")

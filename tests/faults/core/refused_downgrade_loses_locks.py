@@ -6,9 +6,6 @@ A proxy hides the limit, which the client would otherwise enforce itself.
 With --control the client stays below the refusal.
 """
 
-import struct
-import types
-
 import harness
 
 LOCK_LIMIT = 1237
@@ -23,22 +20,9 @@ def lock_range(file, offset, length, lock_type):
 """
 
 
-class LimitHidingProxy(harness.Proxy):
-    def _forward_records(self, source, destination, is_from_client):
-        patterns = [] if is_from_client else [struct.pack(">Q", LOCK_LIMIT)]
-
-        def send_record(record):
-            if patterns and patterns[0] in record:
-                record = record.replace(patterns.pop(), struct.pack(">Q", 10**6))
-            destination.sendall(record)
-
-        sender = types.SimpleNamespace(sendall=send_record, shutdown=destination.shutdown)
-        super()._forward_records(source, sender, is_from_client)
-
-
 def check_retry(environment, is_control):
     environment.start_server("--max-locks-per-client", LOCK_LIMIT)
-    holder = environment.start_client("holder", LimitHidingProxy().address)
+    holder = environment.start_client("holder", harness.LimitHidingProxy(LOCK_LIMIT).address)
     holder.run_source(SOURCE)
     holder.run_source("files = [client.open(name, 'c+', delegation=False) for name in 'abcde']")
     holder.run_source("for file in files: assert lock_range(file, 0, 65536, EXCLUSIVE) == 0")
