@@ -10,9 +10,13 @@
 
 namespace rangefs {
 
+/// What the TLS peer's alert says about this side's certificate.
+enum class CertificateRefusal { kNone, kRevoked, kInvalid };
+
 struct NetError {
   int error_number = 0;  ///< An errno value. EPROTO for TLS failures, EINVAL for bad text.
   std::string message;   ///< Complete, for users.
+  CertificateRefusal certificate_refusal = CertificateRefusal::kNone;
 };
 
 template <typename T>

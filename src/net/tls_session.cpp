@@ -20,6 +20,14 @@ gnutls_alert_description_t select_alert(CertificateRejection::Cause cause) {
   return cause == Cause::kUnknownAuthority ? GNUTLS_A_UNKNOWN_CA : GNUTLS_A_BAD_CERTIFICATE;
 }
 
+CertificateRefusal classify_alert(gnutls_alert_description_t alert) {
+  if (alert == GNUTLS_A_CERTIFICATE_REVOKED) return CertificateRefusal::kRevoked;
+  const bool is_invalid = alert == GNUTLS_A_CERTIFICATE_EXPIRED || alert == GNUTLS_A_UNKNOWN_CA ||
+                          alert == GNUTLS_A_UNSUPPORTED_CERTIFICATE ||
+                          alert == GNUTLS_A_BAD_CERTIFICATE;
+  return is_invalid ? CertificateRefusal::kInvalid : CertificateRefusal::kNone;
+}
+
 /// The name in RFC 8446 section 6, with spaces.
 std::string format_alert(gnutls_alert_description_t alert) {
   const char* name = gnutls_alert_get_strname(alert);
@@ -149,7 +157,9 @@ tl::unexpected<NetError> TlsSession::fail_session(const Call& call, int code) {
   has_failed_ = true;
   if (code == 0) return make_net_error(ECONNRESET, "connection closed by the peer");
   if (code == GNUTLS_E_FATAL_ALERT_RECEIVED) {
-    return make_net_error(EPROTO, "TLS: alert " + format_alert(gnutls_alert_get(session_.get())));
+    const gnutls_alert_description_t alert = gnutls_alert_get(session_.get());
+    return tl::make_unexpected(
+        NetError{EPROTO, "TLS: alert " + format_alert(alert), classify_alert(alert)});
   }
   if (call.rejection) {
     gnutls_alert_send(session_.get(), GNUTLS_AL_FATAL, select_alert(call.rejection->cause));

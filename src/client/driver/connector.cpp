@@ -160,7 +160,7 @@ void Connector::resume() {
 Result<ServerStream> Connector::connect(
     TimePoint deadline, bool has_state,
     const std::function<void(const std::string&)>& on_protocol_error,
-    const std::function<void()>& on_long_outage) {
+    const std::function<void()>& on_long_outage, const std::function<void()>& on_withdrawal) {
   const TimePoint start_time = BootClock::now();
   std::minstd_rand random{static_cast<uint32_t>(start_time.time_since_epoch().count())};
   Duration attempt_timeout = has_state ? kMinAttemptTimeout : kMinStatelessAttemptTimeout;
@@ -194,6 +194,11 @@ Result<ServerStream> Connector::connect(
       last_connect_time_ = now;
       last_index_ = index;
       return prefer_unix_socket(std::move(*stream));
+    }
+    if (const CertificateRefusal refusal = stream.error().certificate_refusal;
+        on_withdrawal && refusal != CertificateRefusal::kNone &&
+        (refusal == CertificateRefusal::kRevoked || index == last_index_)) {
+      on_withdrawal();
     }
     const int error_number = stream.error().error_number;
     if (error.detail.empty() || now < deadline) error.detail = stream.error().message;

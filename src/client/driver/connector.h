@@ -26,10 +26,13 @@ class Connector {
   /// off further from a server that seems overloaded. `on_protocol_error` gets each distinct TLS
   /// error that is retried. `on_long_outage` runs once the outage is longer than a failover, and
   /// then repeatedly: at that interval with `has_state`, and otherwise with backoff.
+  /// `on_withdrawal` runs whenever a member calls the client's certificate revoked, or the one last
+  /// connected refuses it. Any other refusal may be that member's wrong setting.
   [[nodiscard]] Result<ServerStream> connect(
       TimePoint deadline, bool has_state,
       const std::function<void(const std::string&)>& on_protocol_error = {},
-      const std::function<void()>& on_long_outage = {});
+      const std::function<void()>& on_long_outage = {},
+      const std::function<void()>& on_withdrawal = {});
   /// The first `connect` to addresses that come without a store ID. It takes the store from a
   /// StoreSelection, and expects that one from then on.
   [[nodiscard]] Result<ServerStream> connect_and_select_store(TimePoint deadline);

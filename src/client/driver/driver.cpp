@@ -692,10 +692,18 @@ void Driver::reconnect_channel(Channel& channel, bool has_state, TimePoint deadl
     run_or_halt(lock, [&] { referrals.refresh_group_servers(BootClock::now(), channel.index); });
     arm_timer(TimePoint{});
   };
+  const auto expire_lease = [&] {
+    Lock lock{mutex_};
+    if (is_stopping_ || is_halted() || channel.connection) return;
+    run_or_halt(lock, [&] {
+      channel.core.execute(BootClock::now(), [](CoreState& core) { core.session.expire_lease(); });
+    });
+    arm_timer(TimePoint{});
+  };
   Lock lock{mutex_, std::defer_lock};
   run_or_halt(lock, [&] {
-    Result<ServerStream> stream =
-        channel.connector.connect(deadline, has_state, report_error, refresh_addresses);
+    Result<ServerStream> stream = channel.connector.connect(deadline, has_state, report_error,
+                                                            refresh_addresses, expire_lease);
     lock.lock();
     channel.is_connecting = false;
     if (is_stopping_ || is_halted()) return;

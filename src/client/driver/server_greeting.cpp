@@ -92,8 +92,9 @@ NetResult<ServerStream> greet_server(const Endpoint& endpoint, UniqueFd socket,
   });
   if (!reply) {
     reset_at_close(server.stream);
-    return make_net_error(reply.error().error_number,
-                          fmt::format("{}: {}", format_endpoint(endpoint), reply.error().message));
+    NetError error = reply.error();
+    error.message = fmt::format("{}: {}", format_endpoint(endpoint), error.message);
+    return tl::make_unexpected(std::move(error));
   }
   decode_member_reply(*reply, server);
   return server;

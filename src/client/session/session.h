@@ -129,6 +129,8 @@ class Session {
   [[nodiscard]] const Lease& get_lease() const { return lease_; }
   /// See Lease.
   void record_pause(TimePoint now, Duration duration) { lease_.record_pause(now, duration); }
+  /// Until the next renewal. Without its rights, the client must not use its delegations either.
+  void expire_lease();
 
   /// Destroys the session and the client ID once no request is pending, then calls `on_done`.
   void destroy_when_idle(std::function<void()> on_done);

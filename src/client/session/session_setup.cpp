@@ -88,7 +88,7 @@ class Session::Negotiation : public Request {
       session_.max_lock_count_ = result.max_lock_count;
     }
     if (int64_t server_time_ns = 0; reply.take_result(server_time_ns)) {
-      session_.server_clock_.add_sample(server_time_ns, session_.context_.now);
+      session_.server_clock_.add_sample(server_time_ns, send_time, session_.context_.now);
     }
     if (session_.context_.options.process_secret != 0) reply.skip_results(1);
     if (lists_disconnected_) session_.release_dead_clients(reply);
@@ -254,12 +254,15 @@ void Session::retry_setup(Status status) {
           "cannot reconnect: the effective user ID has changed since the client connected"));
     }
   } else if (std::exchange(was_refused_, true)) {
-    // Without its rights, the client must not use its delegations either.
-    lease_.expire(context_.now);
-    update_lease_state();
+    expire_lease();
     delay = kRefusalRetryDelay;
   }
   setup_timer_ = context_.timers.add_timer(context_.now + delay, [this] { drop_connection(); });
+}
+
+void Session::expire_lease() {
+  lease_.expire(context_.now);
+  update_lease_state();
 }
 
 void Session::bind_connection() {

@@ -3,9 +3,11 @@
 
 The server closes the client's connection, and each new TLS handshake fails. That does not end the
 client's lease. The script waits 10 s for a read to fail or block. With --control the client has no
-delegation.
+delegation. With --remove-authority the server stops trusting the certificate's authority instead.
 """
 
+import shutil
+import sys
 import time
 
 from operator_harness import IS_CONTROL, Agent, run_scenario, write_file
@@ -27,7 +29,8 @@ def check_revoked_client(workspace):
     write_file(workspace.get_path("ca.cnf"), AUTHORITY_SETTINGS)
     write_revocation_list(workspace)
     server = start_tls_server(workspace, 'tls_crl = "crl.pem"\n')
-    paths = [workspace.get_path(name) for name in ("ca.pem", "laptop.pem", "laptop.key")]
+    shutil.copy(workspace.get_path("ca.pem"), workspace.get_path("laptop-ca.pem"))
+    paths = [workspace.get_path(name) for name in ("laptop-ca.pem", "laptop.pem", "laptop.key")]
     reader = Agent(workspace)
     reader.run_source(
         f"tls = rangefs.TlsOptions(*{paths})\n"
@@ -36,7 +39,10 @@ def check_revoked_client(workspace):
         "def read_record():\n    with file.lock(0, 4096, timeout=2): return file.read(0, 5)\n"
         "for _ in range(10): read_record()"
     )
-    run_openssl(workspace, *CA_COMMAND, "-revoke", "laptop.pem")
+    if "--remove-authority" in sys.argv:
+        issue_certificate(workspace, "ca", "/CN=other-ca", [])
+    else:
+        run_openssl(workspace, *CA_COMMAND, "-revoke", "laptop.pem")
     write_revocation_list(workspace)
     server.run_command("admin", "reload", check=True)
     start_time = time.monotonic()
