@@ -132,6 +132,29 @@ TEST_F(StalePageGuardTest, PagesInsideALargeLockGetNoExtentsPastTheLimit) {
   EXPECT_EQ(count_records(), record_count + 1);
 }
 
+TEST_F(StalePageGuardTest, PagesInsideASharedLockAreUntrackedPastTheLimit) {
+  constexpr uint64_t kLargestPageSize = 64 << 10;
+  set_extent_limit(1);
+  held_ = holder_.open_file("ledger");
+  const uint32_t xid = neighbor_.send_open("ledger");
+  const LockArgs lock{.type = LockType::kRead,
+                      .length = 100 * kLargestPageSize,
+                      .locker = {true, {0, held_.stateid.other}, {.name = "process"}}};
+  ASSERT_EQ(holder_.call_server(PutFhArgs{held_.filehandle}, lock).status, Status::kOk);
+  ASSERT_EQ(holder_.return_delegation(held_), Status::kOk);
+  shared_ = neighbor_.get_opened_file(xid);
+  write_data(neighbor_, shared_, 0, "BBBB");
+  const size_t record_count = count_records();
+  for (uint64_t index = 1; index < 100; ++index) {
+    write_data(neighbor_, shared_, index * kLargestPageSize, "BBBB");
+  }
+  EXPECT_EQ(count_records(), record_count + 1);
+  const std::string page(kRecordSize, '\0');
+  const WriteArgs flush{.stateid = held_.stateid, .offset = kLargestPageSize, .data = page};
+  EXPECT_EQ(holder_.call_server(PutFhArgs{held_.filehandle}, flush).status, Status::kIo);
+  EXPECT_EQ(read_bytes(kLargestPageSize), "BBBB");
+}
+
 class PageSizeTest : public StalePageGuardTest, public testing::WithParamInterface<size_t> {};
 
 TEST_P(PageSizeTest, FlushKeepsAnAlignedRecordInTheSamePage) {

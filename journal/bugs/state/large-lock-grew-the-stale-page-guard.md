@@ -8,10 +8,13 @@
 
 **Fix.** Past the limit, a page that lies wholly inside an exclusive lock gets none. The owner's flush skips no extent there anyway.
 
-**What remains.** A large shared lock still has no bound, if others write there without locking: omitting those extents would let a stale
-page undo their writes, and refusing the flush would lose the holder's. The cost of a directory history with millions of names was not
+**Shared locks.** These stayed without a bound at first: omitting their extents would let a stale page undo others' writes, and refusing the flush
+would lose the holder's. But a shared lock permits no write, and Linux flushes before a downgrade. So a dirty page there is an unlocked write, and
+past the limit it now gets `EIO` at its write-back, as other unlocked writes already did.
+
+**What remains.** The cost of a directory history with millions of names was not
 attempted, for lack of time.
 
 **Cost.** Past the limit, a flush without the lock's stateid can undo a write that ignored that exclusive lock.
 
-**Test.** `StalePageGuardTest.PagesInsideALargeLockGetNoExtentsPastTheLimit`.
+**Tests.** `StalePageGuardTest.PagesInsideALargeLockGetNoExtentsPastTheLimit`, `PagesInsideASharedLockAreUntrackedPastTheLimit`.

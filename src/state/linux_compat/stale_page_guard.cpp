@@ -73,9 +73,11 @@ bool load_record(ServerState& server, uint64_t record_id, const StalePageRow& ro
   return true;
 }
 
+/// A shared lock does not count. It permits no write, and Linux flushes before a downgrade.
 bool has_unflushed_lock(const FileState& file, ByteSpan page) {
   return std::ranges::any_of(file.stale_pages->unflushed_owners, [&](OwnerId owner_id) {
-    return !file.locks.list_locks(owner_id, {page.offset, page.end - 1}).empty();
+    return std::ranges::count(file.locks.list_locks(owner_id, {page.offset, page.end - 1}),
+                              LockKind::kExclusive, &HeldLock::kind) > 0;
   });
 }
 
@@ -89,7 +91,7 @@ bool may_omit_extents(const ServerState& server, const FileState& file, ByteSpan
          });
 }
 
-/// Past the limit, only pages with a lock of the former holder get more extents.
+/// Past the limit, only pages with an exclusive lock of the former holder get more extents.
 bool may_add_extents(const ServerState& server, const FileState& file, ByteSpan page) {
   const size_t limit = server.options.limits.max_guarded_extents;
   const bool are_locks_unknown = file.grace_count > 0 || !file.delegations.is_empty();
