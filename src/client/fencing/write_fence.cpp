@@ -85,7 +85,14 @@ void WriteFence::erase_mutation(uint64_t serial) {
   if (mutation.file) {
     mutation.file->locks.visit_contents([](auto& contents) { return --contents.change_count; });
   }
-  for (const auto& waiter : mutation.waiters) waiter(mutation.core->now);
+  // Each `execute` ends with an advance, which visits all the unlocks that still wait.
+  for (auto next = mutation.waiters.begin(); next != mutation.waiters.end();) {
+    const auto first = next;
+    while (next != mutation.waiters.end() && next->first == first->first) ++next;
+    first->first->execute(mutation.core->now, [&](CoreState&) {
+      std::for_each(first, next, [](const auto& waiter) { waiter.second(); });
+    });
+  }
   if (!mutation.expiry) return;
   --abandoned_count_;
   resume_releases(*mutation.core);
@@ -127,9 +134,8 @@ void WriteFence::call_after_guarded_mutations(const EndingLocks& locks,
   max_serial = std::min(max_serial, last_serial_);
   PendingMutation* mutation = find_guarded_mutation(locks, max_serial);
   if (mutation == nullptr) return action();
-  mutation->waiters.emplace_back([=, this, action = std::move(action)](TimePoint now) {
-    locks.core->execute(
-        now, [&](CoreState&) { call_after_guarded_mutations(locks, action, max_serial); });
+  mutation->waiters.emplace_back(locks.core, [=, this, action = std::move(action)] {
+    call_after_guarded_mutations(locks, action, max_serial);
   });
 }
 

@@ -112,7 +112,7 @@ class WriteFence {
     std::vector<uint32_t> revoked_process_ids;
     /// Set if the mutation is abandoned: the server refuses it from then on.
     std::optional<TimePoint> expiry;
-    std::vector<std::function<void(TimePoint now)>> waiters;
+    std::vector<std::pair<CoreState*, std::function<void()>>> waiters;
   };
 
   /// Returns its serial.

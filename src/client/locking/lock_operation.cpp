@@ -265,8 +265,9 @@ void enqueue_operation(CoreState& core, FileState& file, std::shared_ptr<LockOpe
   }
   file.locks.disable_fast_path();
   operation->wait_for_guarded_mutations();
+  // An advance visits the whole queue, and the end of the hold schedules one.
+  if (!operation->is_held_back()) core.schedule_advance(file);
   queue.insert(position, std::move(operation));
-  core.schedule_advance(file);
 }
 
 void advance_lock_operations(CoreState& core, FileState& file) {
