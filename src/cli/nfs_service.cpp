@@ -2,15 +2,28 @@
 
 #include <openssl/rand.h>
 
+#include <mutex>
+
 #include "base/check.h"
+#include "base/pause_detector.h"
 
 namespace rangefs {
 namespace {
 
-NfsServerOptions add_random_source(NfsServerOptions options) {
+/// The sum of the forward steps of the wall clock since the first call.
+Duration get_uncounted_time() {
+  static std::mutex mutex;
+  static PauseDetector detector;
+  static Duration total_time{};
+  const std::scoped_lock lock{mutex};
+  return total_time += detector.take_reading().uncounted_time;
+}
+
+NfsServerOptions add_host_functions(NfsServerOptions options) {
   options.fill_random = [](std::span<uint8_t> output) {
     RANGEFS_CHECK(RAND_bytes(output.data(), output.size()) == 1);
   };
+  options.get_uncounted_time = get_uncounted_time;
   return options;
 }
 
@@ -19,7 +32,7 @@ NfsServerOptions add_random_source(NfsServerOptions options) {
 NfsService::NfsService(LogStore& store, NfsServerOptions options)
     : store_(store),
       may_reply_(options.may_reply),
-      server_(store, add_random_source(std::move(options)), BootClock::now()) {}
+      server_(store, add_host_functions(std::move(options)), BootClock::now()) {}
 
 NetResult<void> NfsService::start_transport(TransportOptions options) {
   return Transport::start(std::move(options), *this).map([this](auto transport) {

@@ -9,10 +9,14 @@ namespace rangefs::client {
 /// Converts the client's times to the clock of one server instance, for SET_DEADLINE.
 class ServerClock {
  public:
-  /// The server read `server_time_ns` before `receive_time`. The reply to a parked request has an
-  /// old reading, so a sample is ignored if the current one gives a closer bound.
-  void add_sample(int64_t server_time_ns, TimePoint receive_time) {
-    if (sample_ && server_time_ns < convert_deadline(receive_time)) return;
+  /// The server read `server_time_ns` between the two times. The reply to a parked request has an
+  /// old reading, so a sample is ignored if the current one gives a closer bound. One below the
+  /// bound for `send_time` shows that the server's clock has stopped meanwhile.
+  void add_sample(int64_t server_time_ns, TimePoint send_time, TimePoint receive_time) {
+    if (sample_ && server_time_ns < convert_deadline(receive_time) &&
+        server_time_ns >= convert_deadline(send_time)) {
+      return;
+    }
     sample_ = {Duration{server_time_ns}, receive_time};
   }
 

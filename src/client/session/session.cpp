@@ -226,7 +226,7 @@ void Session::decode_call_context(const Slot& slot, Reply& reply) {
   if (slot.has_call_age) reply.skip_results(1);
   int64_t server_time_ns = 0;
   const bool has_sample = slot.has_deadline && reply.take_result(server_time_ns);
-  if (has_sample) server_clock_.add_sample(server_time_ns, context_.now);
+  if (has_sample) server_clock_.add_sample(server_time_ns, slot.request->send_time, context_.now);
   const bool was_late = has_sample && server_time_ns >= slot.server_deadline_ns;
   slot.request->late_count = was_late && slot.has_change_window ? slot.request->late_count + 1 : 0;
   end_effect_window(*slot.request, was_late);

@@ -111,7 +111,10 @@ struct Compound : std::enable_shared_from_this<Compound> {
   [[nodiscard]] Principal get_principal() const {
     return {principal_uid, connection->peer_identity};
   }
-  [[nodiscard]] bool is_past_write_deadline() const { return context->now >= write_deadline; }
+  [[nodiscard]] bool is_past_write_deadline(TimePoint now) const {
+    return write_deadline != TimePoint::max() &&
+           now + get_server().options.get_uncounted_time() >= write_deadline;
+  }
   [[nodiscard]] bool is_speculative() const {
     return (name_flags & nfs::kNameSpeculativeOpen) != 0;
   }

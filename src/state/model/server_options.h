@@ -78,6 +78,9 @@ struct NfsServerOptions {
   HostWitness* host_witness = nullptr;
   /// Times directory leases, and events that start in a store callback.
   std::function<TimePoint()> read_clock = BootClock::now;
+  /// Thread-safe. The total time that `read_clock` has not counted, as in a paused virtual machine.
+  /// The clock of SET_DEADLINE includes it.
+  std::function<Duration()> get_uncounted_time = [] { return Duration{}; };
 };
 
 /// A directory whose volume ID has this bit is a referral (RFC 8881 section 11.5). The bit is

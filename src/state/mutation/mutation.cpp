@@ -17,7 +17,7 @@ Status check_guarding_locks(const Compound& compound) {
   const Client& client = compound.get_client();
   if (client.is_revoked || client.is_fenced) return Status::kExpired;
   const bool is_late = compound.write_deadline != TimePoint::max() &&
-                       compound.get_server().options.read_clock() >= compound.write_deadline;
+                       compound.is_past_write_deadline(compound.get_server().options.read_clock());
   return is_late ? Status::kDelay : Status::kOk;
 }
 
@@ -26,7 +26,7 @@ Status check_guarding_locks(const Compound& compound) {
 Status apply_mutation(Mutation& mutation) {
   Compound& compound = mutation.compound_;
   ServerState& server = compound.get_server();
-  if (compound.is_past_write_deadline()) return Status::kDelay;
+  if (compound.is_past_write_deadline(compound.context->now)) return Status::kDelay;
   RANGEFS_RETURN_IF_ERROR(mutation.check_access());
   KernelClientGuard kernel_guard{compound};
   RANGEFS_RETURN_IF_ERROR(kernel_guard.check_change());

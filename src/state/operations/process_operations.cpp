@@ -65,7 +65,8 @@ Status execute_operation(Compound& compound, const nfs::SetGroupsArgs& args) {
 
 Status execute_operation(Compound& compound, const nfs::SetDeadlineArgs& args) {
   compound.write_deadline = TimePoint{Duration{args.server_time_ns}};
-  compound.reply(int64_t{compound.context->now.time_since_epoch().count()});
+  const TimePoint now = compound.context->now + compound.get_server().options.get_uncounted_time();
+  compound.reply(int64_t{now.time_since_epoch().count()});
   return Status::kOk;
 }
 
