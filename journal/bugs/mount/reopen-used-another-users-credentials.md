@@ -9,6 +9,9 @@
 If a user who still had the file open for writing had lost that permission, and no other writer had it open, all descriptors of the file still failed.
 The file now stays open for reading. That writer's changes and exclusive locks fail with `EACCES`, until another open for writing succeeds.
 
+A later model tester found that this missed a reader with the writer's credentials (83.2), as in one process or any library client: it got one attempt, for
+both kinds of access. It is now also tried for reading alone.
+
 **Cost:** One allocation for each open file.
 
-**Test:** `mount/reopen_uses_another_users_credentials`, also with `--write-only` and `--remaining-writer`.
+**Test:** `mount/reopen_uses_another_users_credentials`, also with `--write-only` and `--remaining-writer`; `mount/reopen_fails_readers_of_refused_writer`.
