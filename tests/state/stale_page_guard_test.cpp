@@ -148,7 +148,7 @@ TEST_F(StalePageGuardTest, PagesInsideASharedLockAreUntrackedPastTheLimit) {
   for (uint64_t index = 1; index < 100; ++index) {
     write_data(neighbor_, shared_, index * kLargestPageSize, "BBBB");
   }
-  EXPECT_EQ(count_records(), record_count + 1);
+  EXPECT_EQ(count_records(), record_count);
   const std::string page(kRecordSize, '\0');
   const WriteArgs flush{.stateid = held_.stateid, .offset = kLargestPageSize, .data = page};
   EXPECT_EQ(holder_.call_server(PutFhArgs{held_.filehandle}, flush).status, Status::kIo);
