@@ -144,6 +144,8 @@ NfsResult<LogPosition> AllocateMutation::change_store(Store& store) {
   const FileMetadata& metadata = request_.metadata;
   if (span_.end > Store::kMaxFileSize) return Failure{Status::kFBig};
   RANGEFS_RETURN_IF_ERROR(check_available_space(store, metadata.file_id, span_));
+  // The store changes the mode only together with the size.
+  if (span_.end <= metadata.size) RANGEFS_RETURN_IF_ERROR(clear_set_id_bits(store));
   return convert_result(store.allocate_range(
       metadata.file_id, {span_.offset, span_.end - span_.offset},
       get_mode_after_write(compound_.caller, metadata), compound_.get_call_record()));

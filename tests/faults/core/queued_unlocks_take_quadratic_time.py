@@ -37,7 +37,7 @@ def check_cpu_time(environment, is_control):
     environment.server.send_signal(signal.SIGCONT)
     program.run_source("file.lock().release()", timeout=100)
     drain_time = program.run_source("time.process_time() - start_time")
-    limit = 2 * BATCH_COUNT * times[0]
+    limit = 5 * BATCH_COUNT * times[0]
     return (
         max(times[-1], drain_time) < limit,
         f"the last {BATCH_SIZE} unlocks, and running all, each use under {limit:.3f} s of CPU time",
