@@ -175,7 +175,10 @@ void AccessControl::close_expired_connections(CalendarTime now) {
     const auto& [connection, entry] = item;
     if (now < std::min(entry.client_expiry, entry.peer->server_expiry)) return false;
     // After the server's certificate has been renewed, the client only has to reconnect.
-    if (now >= entry.client_expiry) report_refusal(*connection, "TLS: certificate has expired");
+    if (now >= entry.client_expiry) {
+      report_refusal(*connection, "TLS: certificate has expired");
+      connection->is_access_outdated = true;
+    }
     connection->close_connection();
     return true;
   });

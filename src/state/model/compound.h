@@ -96,6 +96,7 @@ struct Compound : std::enable_shared_from_this<Compound> {
   struct Progress {
     FileId created_file_id = 0;
     FileId parked_file_id = 0;
+    bool was_suspended = false;  ///< Parked, or waiting for the store.
     bool was_parked = false;
     std::shared_ptr<AttributeQuery> attribute_query;
     std::optional<ChangeAttempt> pending_change;

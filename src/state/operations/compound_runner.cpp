@@ -96,7 +96,7 @@ Status dispatch_operation(Compound& compound, Op op, XdrReader& reader) {
     return Status::kExpired;
   }
   // The retry has the client's new rights.
-  if (compound.progress.was_parked && compound.connection->is_access_outdated) {
+  if (compound.progress.was_suspended && compound.connection->is_access_outdated) {
     return Status::kDelay;
   }
   switch (op) {
@@ -155,6 +155,7 @@ Status execute_next_operation(Compound& compound) {
   if (ticket != kNoWriteTicket) compound.get_store().end_reservation(ticket);
   if (status == kSuspended) {
     reply.truncate(result_offset);
+    compound.progress.was_suspended = true;
     // A parked operation has its reservation. The wake-up of any other one may come too late.
     if (compound.progress.was_parked || try_reserve_memory(compound)) return status;
     status = Status::kDelay;
