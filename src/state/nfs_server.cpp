@@ -1,5 +1,6 @@
 #include "state/nfs_server.h"
 
+#include "state/arbitration/access_review.h"
 #include "state/arbitration/conflicts.h"
 #include "state/arbitration/holders.h"
 #include "state/delegation/recalls.h"
@@ -179,9 +180,13 @@ void NfsServer::set_withheld_paths(std::set<std::string> paths) {
 }
 
 void NfsServer::set_abandoned_volumes(AbandonedVolumes volumes) {
-  const std::unique_lock lock{state_->volume_mutex};
+  std::unique_lock lock{state_->volume_mutex};
+  const bool has_new_volume =
+      !std::ranges::includes(state_->abandoned_volumes.volume_ids, volumes.volume_ids);
   state_->abandoned_volumes = std::move(volumes);
   state_->has_abandoned_volumes = !state_->abandoned_volumes.root_ids.empty();
+  lock.unlock();
+  if (has_new_volume) state_->timers.add_timer({}, review_abandoned_files);
 }
 
 std::vector<ParentRestriction> NfsServer::list_parent_restrictions() {

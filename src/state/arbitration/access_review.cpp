@@ -25,6 +25,12 @@ void recall_above_level(EventContext& context, FileState& file, const Client& cl
   }
 }
 
+void recall_all_delegations(EventContext& context, FileState& file) {
+  for (const Delegation* delegation : file.delegations.list_delegations()) {
+    begin_recall(context, file, *delegation);
+  }
+}
+
 void review_client(EventContext& context, const std::shared_ptr<Client>& client) {
   ServerState& server = context.server;
   std::unique_lock lock{client->mutex};
@@ -88,7 +94,27 @@ void adopt_connection_access(ServerState& server, const std::shared_ptr<Client>&
       with_previous_paths == *previous ? AccessReview::kForbiddenPaths : AccessReview::kAllPaths);
 }
 
+bool is_in_abandoned_volume(ServerState& server, FileId file_id) {
+  if (!server.has_abandoned_volumes) return false;
+  const auto file = server.store.get_metadata(file_id);
+  const std::shared_lock lock{server.volume_mutex};
+  return server.abandoned_volumes.root_ids.contains(file_id) ||
+         (file && server.abandoned_volumes.volume_ids.contains(file->volume_id));
+}
+
+void review_abandoned_files(EventContext& context) {
+  context.server.files.visit_files([&](FileState& file) {
+    if (!file.delegations.is_empty() && is_in_abandoned_volume(context.server, file.id)) {
+      recall_all_delegations(context, file);
+    }
+  });
+}
+
 void review_current_file(Compound& compound) {
+  if (is_in_abandoned_volume(compound.get_server(), compound.current.file_id)) {
+    const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
+    return recall_all_delegations(*compound.context, *file);
+  }
   if (compound.has_full_access) return;
   const LockedFile file = compound.get_server().files.lock_file(compound.current.file_id);
   recall_above_level(*compound.context, *file, compound.get_client(),

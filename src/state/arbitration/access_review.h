@@ -16,8 +16,13 @@ void schedule_access_review(ServerState& server, const std::shared_ptr<Client>& 
 void adopt_connection_access(ServerState& server, const std::shared_ptr<Client>& client,
                              const Connection& connection);
 
+bool is_in_abandoned_volume(ServerState& server, FileId file_id);
+
+/// Call it after a volume has been abandoned. No mutex may be held.
+void review_abandoned_files(EventContext& context);
+
 /// Call it after a reclaim on the current file, which needs no rights, and after a grant, before
-/// which a rename can have ended them. No mutex may be held.
+/// which a rename or a reassignment can have ended them. No mutex may be held.
 void review_current_file(Compound& compound);
 
 /// Call it after the entry `name` of the directory has stopped naming `file`. Requires the

@@ -1,5 +1,6 @@
 // The operations that set or report the current filehandle.
 
+#include "state/arbitration/access_review.h"
 #include "state/model/filehandles.h"
 #include "state/operations/operations.h"
 
@@ -17,14 +18,6 @@ bool is_abandoned_root(ServerState& server, FileId file_id) {
   if (!server.has_abandoned_volumes) return false;
   const std::shared_lock lock{server.volume_mutex};
   return server.abandoned_volumes.root_ids.contains(file_id);
-}
-
-bool is_in_abandoned_volume(ServerState& server, FileId file_id) {
-  if (!server.has_abandoned_volumes) return false;
-  const auto file = server.store.get_metadata(file_id);
-  const std::shared_lock lock{server.volume_mutex};
-  return server.abandoned_volumes.root_ids.contains(file_id) ||
-         (file && server.abandoned_volumes.volume_ids.contains(file->volume_id));
 }
 
 NfsResult<FileMetadata> lookup_in_current_directory(Compound& compound, std::string_view name) {
