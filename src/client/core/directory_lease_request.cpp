@@ -43,7 +43,8 @@ void lookup_and_lease(CoreState& core, Location location, RecallCursor cursor, c
                       Callback<LeasedNode> callback) {
   const auto attempt = std::make_shared<Attempt>();
   const size_t component_count = location.components.size();
-  submit_query<LeasedNode>(
+  const bool starts_at_root = location.base.bytes.empty();
+  auto& request = submit_query<LeasedNode>(
       core, core.session.encode_credentials(caller),
       [=, &core, location = std::move(location)](CallBuilder& builder) {
         *attempt = {core.session.has_extensions(), core.now};
@@ -65,6 +66,7 @@ void lookup_and_lease(CoreState& core, Location location, RecallCursor cursor, c
         return found;
       },
       std::move(callback));
+  request.starts_at_root = starts_at_root;
 }
 
 void lease_entries(CoreState& core, const Handle& directory, std::vector<std::string> names,

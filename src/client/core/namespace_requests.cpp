@@ -318,7 +318,8 @@ void find_referral(CoreState& core, RequestId id, Timeout timeout, Location loca
 void lookup_node(CoreState& core, Location location, const Caller& caller,
                  Callback<Node> callback) {
   const size_t component_count = location.components.size();
-  submit_query<Node>(
+  const bool starts_at_root = location.base.bytes.empty();
+  auto& request = submit_query<Node>(
       core, core.session.encode_credentials(caller),
       [&core, location = std::move(location)](CallBuilder& builder) {
         encode_location(builder, location, location.components.size());
@@ -329,6 +330,7 @@ void lookup_node(CoreState& core, Location location, const Caller& caller,
         return take_node(core, reply);
       },
       std::move(callback));
+  request.starts_at_root = starts_at_root;
 }
 
 void confirm_entry(CoreState& core, const Handle& directory, std::string name, const Handle& file,

@@ -63,6 +63,7 @@ class OpenRequest final : public Request {
         callback_(std::move(callback)),
         open_(std::make_shared<OpenInstance>()) {
     credentials = core.session.encode_credentials(options.caller);
+    starts_at_root = location_.base.bytes.empty();
     open_->credentials = credentials;
     open_->share_access = static_cast<uint32_t>(options.access);
     open_->private_owner = OwnerId{kPrivateOwnerBase + core.next_serial++};

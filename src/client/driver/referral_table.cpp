@@ -73,19 +73,25 @@ bool ReferralTable::remove_referrals(Location location) {
 void ReferralTable::update_referral(const Key& key, uint32_t group_index,
                                     const Referral& referral) {
   const std::string store_id = groups_.get_store_id(group_index);
-  if (!store_id.empty() && !referral.store_id.empty() && store_id != referral.store_id) {
-    // The volume was reassigned, or else its group was restored with a new store. The group's other
-    // volumes need not have gone the same way.
-    const auto has_store = [&](const auto& entry) { return entry.second.store_id == store_id; };
-    if (group_index == 0 || std::ranges::any_of(listed_referrals_, has_store)) {
-      referrals_.erase(key);
-      return;
-    }
+  if (store_id.empty() || referral.store_id.empty() || store_id == referral.store_id) {
+    return groups_.replace_group_servers(group_index, referral);
+  }
+  // The volume was reassigned, or else its group was restored with a new store. The group's other
+  // volumes need not have gone the same way.
+  const auto has_store = [&](const auto& entry) { return entry.second.store_id == store_id; };
+  if (group_index == 0 || std::ranges::any_of(listed_referrals_, has_store)) {
+    referrals_.erase(key);
+  } else {
     std::erase_if(referrals_, [&](const auto& entry) {
       return entry.second.base.group_index == group_index && entry.first != key;
     });
+    groups_.replace_group_servers(group_index, referral);
   }
-  groups_.replace_group_servers(group_index, referral);
+  ++reassignment_count_;
+  if (group_index == 0) return;
+  groups_.get_core(group_index).execute(BootClock::now(), [](CoreState& core) {
+    core.session.fail_unsent_path_requests();
+  });
 }
 
 Result<void> ReferralTable::add_referral(const Location& location, const Referral& referral,

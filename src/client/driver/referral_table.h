@@ -49,6 +49,8 @@ class ReferralTable {
   /// Asks the group that referred to `group_index` for that group's addresses.
   void refresh_group_servers(TimePoint now, uint32_t group_index);
   [[nodiscard]] bool is_fetching() const { return is_fetching_; }
+  /// How often a referral in use has turned out to lead to another store.
+  [[nodiscard]] uint64_t get_reassignment_count() const { return reassignment_count_; }
 
   /// Connects to every listed group, and keeps all groups connected.
   void connect_all_groups(TimePoint now);
@@ -87,6 +89,7 @@ class ReferralTable {
   Handle root_handle_;                          ///< Empty until the referrals are listed.
   std::map<uint32_t, ReferralSource> sources_;  ///< By group index.
   std::optional<uint32_t> last_open_group_index_;
+  uint64_t reassignment_count_ = 0;
   bool keeps_groups_connected_ = false;
   bool is_fetching_ = false;
 };

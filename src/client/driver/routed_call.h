@@ -44,6 +44,7 @@ class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
   }
 
   void start_attempt(TimePoint now) {
+    reassignment_count_ = driver_.referrals.get_reassignment_count();
     referred_location_ = driver_.referrals.find_referred_location(parameters_.location);
     driver_.get_core(get_location().base.group_index).execute(now, [&](CoreState& core) {
       const bool was_blocked =
@@ -59,6 +60,11 @@ class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
   }
 
   void handle_result(CoreState& core, Result<T> result) {
+    // The path may no longer lead to the group that has failed the call.
+    if (!result && reassignment_count_ != driver_.referrals.get_reassignment_count() &&
+        (is_referral(result.error()) || get_errno(result.error()) == ENOENT)) {
+      return start_attempt(BootClock::now());
+    }
     if (result || !is_referral(result.error()) || ++referral_count_ > kMaxReferralCount) {
       return parameters_.callback(std::move(result));
     }
@@ -87,6 +93,7 @@ class RoutedCall : public std::enable_shared_from_this<RoutedCall<T>> {
   Parameters parameters_;
   std::optional<Location> referred_location_;
   std::optional<bool> is_caller_blocked_;  // At the first attempt.
+  uint64_t reassignment_count_ = 0;        // At the latest attempt.
   int referral_count_ = 0;
 };
 

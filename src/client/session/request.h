@@ -100,6 +100,7 @@ class Request : public std::enable_shared_from_this<Request> {
   Priority priority = Priority::kNormal;
   bool is_idempotent = false;      ///< The server need not cache the reply.
   bool may_have_executed = false;  ///< An earlier attempt was in flight when its session was lost.
+  bool starts_at_root = false;  ///< It has a path and no filehandle, so it can go to another group.
   bool requests_delegation = false;  ///< In its latest attempt.
   /// The compound has one mutation, which must not be repeated. A server with call records stores
   /// one with it, and `may_have_executed` then stays false.

@@ -46,6 +46,19 @@ void RequestQueue::erase_requests(Priority priority) {
                  [&](const auto& entry) { return entry.second->priority == priority; });
 }
 
+std::vector<std::shared_ptr<Request>> RequestQueue::take_requests(
+    absl::FunctionRef<bool(const Request&)> is_taken) {
+  std::vector<std::shared_ptr<Request>> taken;
+  for (Requests& requests : ready_requests_) {
+    const auto tail = std::ranges::stable_partition(
+        requests, [&](const auto& entry) { return !is_taken(*entry); });
+    std::ranges::move(tail, std::back_inserter(taken));
+    requests.erase(tail.begin(), tail.end());
+  }
+  ready_count_ -= taken.size();
+  return taken;
+}
+
 size_t RequestQueue::count_requests(
     absl::FunctionRef<bool(const std::shared_ptr<Request>&)> is_counted) const {
   size_t count = 0;

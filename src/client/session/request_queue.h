@@ -23,6 +23,9 @@ class RequestQueue {
   /// Removes the first request of the first priority that `is_permitted`. Null if there is none.
   std::shared_ptr<Request> take_request(absl::FunctionRef<bool(Priority)> is_permitted);
   void erase_requests(Priority priority);
+  /// Removes the requests that are not delayed and for which `is_taken` is true.
+  std::vector<std::shared_ptr<Request>> take_requests(
+      absl::FunctionRef<bool(const Request&)> is_taken);
 
   [[nodiscard]] bool is_empty() const { return ready_count_ == 0 && delayed_requests_.empty(); }
   [[nodiscard]] size_t count_requests(

@@ -118,6 +118,13 @@ void Session::drop_connection() {
 
 void Session::submit(std::shared_ptr<Request> request) { queue_.push_back(std::move(request)); }
 
+void Session::fail_unsent_path_requests() {
+  const auto requests = queue_.take_requests([](const Request& request) {
+    return request.starts_at_root && request.send_time == TimePoint{};
+  });
+  for (const auto& request : requests) request->handle_failure(convert_status(Status::kMoved));
+}
+
 void Session::retry_later(std::shared_ptr<Request> request) {
   // The time for which the server parked the request counts toward the backoff.
   const Duration backoff = 1ms * (1 << std::min(request->retry_count++, 10U));
