@@ -42,7 +42,7 @@ constexpr std::pair<Status, int> kStatusErrnos[] = {
     {Status::kMinorVersMismatch, EPROTONOSUPPORT},
     {Status::kSymlink, ELOOP},
     {Status::kBadXdr, EPROTO},
-    {Status::kOpenMode, EBADF},
+    {Status::kOpenMode, EACCES},  // A reopen has lost the access since `check_open`.
     {Status::kBadOwner, EINVAL},
     {Status::kBadChar, EINVAL},
     {Status::kBadName, EINVAL},
