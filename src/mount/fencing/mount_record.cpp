@@ -61,6 +61,12 @@ std::set<std::string> list_locations(const fs::path& mountpoint) {
   return locations;
 }
 
+/// In this user's directory, because no other one is writable.
+std::string get_alias_path(const fs::path& record_path, const std::string& location) {
+  return fmt::format("{}.{}", (get_directory_path(geteuid()) / record_path.filename()).native(),
+                     std::hash<std::string>{}(location));
+}
+
 tl::unexpected<std::string> make_record_error(std::string_view path, std::string_view reason) {
   return tl::make_unexpected(fmt::format(
       "{}: {}; a mount needs it to fence the programs of a previous mount", path, reason));
@@ -114,15 +120,17 @@ tl::expected<MountRecord, std::string> MountRecord::create(const fs::path& mount
 
 tl::expected<void, std::string> MountRecord::add_mountpoint(const fs::path& mountpoint) const {
   for (const std::string& location : list_locations(mountpoint)) {
-    // Only this user's directory is writable.
-    const std::string alias_path =
-        fmt::format("{}.{}", (get_directory_path(geteuid()) / path_.filename()).native(),
-                    std::hash<std::string>{}(location));
+    const std::string alias_path = get_alias_path(path_, location);
     if (symlink(location.c_str(), alias_path.c_str()) != 0 && errno != EEXIST) {
       return make_record_error(alias_path, std::strerror(errno));
     }
   }
   return {};
+}
+
+void MountRecord::remove_mountpoint(const fs::path& mountpoint) const {
+  for (const std::string& location : list_locations(mountpoint))
+    unlink(get_alias_path(path_, location).c_str());
 }
 
 tl::expected<void, std::string> MountRecord::inherit_records(const fs::path& mountpoint,

@@ -51,6 +51,8 @@ class MountRecord {
   /// Creates aliases: symbolic links with this record's name and a suffix.
   [[nodiscard]] tl::expected<void, std::string> add_mountpoint(
       const std::filesystem::path& mountpoint) const;
+  /// Removes this user's aliases for it. The path at which the mount was started remains.
+  void remove_mountpoint(const std::filesystem::path& mountpoint) const;
 
   [[nodiscard]] dev_t get_device() const { return device_; }
   /// True unless the record has been removed or its file system has ended.

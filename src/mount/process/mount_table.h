@@ -23,8 +23,13 @@ struct MountEntry {
   bool is_unbindable = false;
 };
 
-/// The mounts of this process's mount namespace. Sends no request to a file system.
-[[nodiscard]] std::vector<MountEntry> read_mount_table();
+/// The mounts of a process's mount namespace, by default this one's. Sends no request to a file
+/// system.
+[[nodiscard]] std::vector<MountEntry> read_mount_table(const std::string& process = "/proc/self");
+
+/// Whether a process has a descriptor, a mapping or a directory in a mount of the file system
+/// `device` that is not in its mount table, as after `umount -l`. True if /proc refuses to tell.
+[[nodiscard]] bool may_have_detached_user(dev_t device);
 
 /// The paths at which the root of the file system `device` is in that table.
 [[nodiscard]] std::vector<std::string> list_mountpoints(dev_t device);

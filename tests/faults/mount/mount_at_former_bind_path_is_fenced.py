@@ -4,11 +4,14 @@
 A directory of the first mount is bound to a path and unmounted from it again, without any use. A
 new mount at that path then refuses every change while any program holds a lock on the first one.
 With --control the directory is bound to a different path.
+With --detach a job holds a lock through the bind mount, which `umount -l` removes. The new mount
+must then be fenced.
 """
 
 import fcntl
 import os
 import subprocess
+import sys
 import time
 
 from harness import IS_CONTROL, Deployment, common, get_outcome, run_scenario, set_lock, write_file
@@ -22,6 +25,12 @@ def write_through_new_mount():
         os.mkdir(bind_path)
         subprocess.run(["mount", "--bind", first / "reports", bind_path], check=True)
         time.sleep(1)  # The mount reads the mount table asynchronously.
+        if "--detach" in sys.argv:
+            set_lock(os.open(f"{bind_path}/guard", os.O_RDWR | os.O_CREAT), fcntl.F_WRLCK)
+            subprocess.run(["umount", "-l", bind_path], check=True)
+            second = deployment.start_mount("second")
+            outcome = get_outcome(lambda: write_file(second / "ledger", b"beside the lock"))
+            return None if IS_CONTROL else "EIO", outcome
         subprocess.run(["umount", bind_path], check=True)
         second = deployment.start_mount("second")
         write_file(second / "ledger", b"before the lock")
