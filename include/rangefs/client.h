@@ -109,6 +109,11 @@ class File {
   void confirm_size_async(uint64_t size, Callback<Attributes> callback) const;
   void allocate_async(Range range, Callback<void> callback) const;
   void deallocate_async(Range range, Callback<void> callback) const;
+  /// For a mount. `may_send` is as in `write_async`.
+  void set_size_async(uint64_t size, std::function<bool()> may_send,
+                      Callback<Attributes> callback) const;
+  void allocate_async(Range range, std::function<bool()> may_send, Callback<void> callback) const;
+  void deallocate_async(Range range, std::function<bool()> may_send, Callback<void> callback) const;
   /// Copies the first bytes of `source_range` to `offset`, within the server, and passes their
   /// count, which is at most 8 MiB. They are stable then. Fails with EXDEV unless `source` is
   /// another file of this Client and replica group, with EINVAL if it ends within those bytes, and

@@ -319,9 +319,15 @@ Result<Attributes> File::set_size(uint64_t size) const {
 }
 
 void File::set_size_async(uint64_t size, Callback<Attributes> callback) const {
+  set_size_async(size, nullptr, std::move(callback));
+}
+
+void File::set_size_async(uint64_t size, std::function<bool()> may_send,
+                          Callback<Attributes> callback) const {
   call_async(open_file_, std::move(callback), [&](ClientCore& core, TimePoint now, auto done) {
     core.execute(now, [&](CoreState& state) {
-      set_attributes(state, open_file_->open, {.size = size}, std::move(done));
+      set_attributes(state, open_file_->open, {.size = size, .may_send = std::move(may_send)},
+                     std::move(done));
     });
   });
 }
@@ -333,19 +339,32 @@ void File::confirm_size_async(uint64_t size, Callback<Attributes> callback) cons
 }
 
 Result<void> File::allocate(Range range) const {
-  return call_blocking<void>(open_file_, bind_request(open_file_, allocate_range, range));
+  return call_blocking<void>(open_file_, bind_request(open_file_, allocate_range, range, nullptr));
 }
 
 void File::allocate_async(Range range, Callback<void> callback) const {
-  call_async(open_file_, std::move(callback), bind_request(open_file_, allocate_range, range));
+  allocate_async(range, nullptr, std::move(callback));
+}
+
+void File::allocate_async(Range range, std::function<bool()> may_send,
+                          Callback<void> callback) const {
+  call_async(open_file_, std::move(callback),
+             bind_request(open_file_, allocate_range, range, std::move(may_send)));
 }
 
 Result<void> File::deallocate(Range range) const {
-  return call_blocking<void>(open_file_, bind_request(open_file_, deallocate_range, range));
+  return call_blocking<void>(open_file_,
+                             bind_request(open_file_, deallocate_range, range, nullptr));
 }
 
 void File::deallocate_async(Range range, Callback<void> callback) const {
-  call_async(open_file_, std::move(callback), bind_request(open_file_, deallocate_range, range));
+  deallocate_async(range, nullptr, std::move(callback));
+}
+
+void File::deallocate_async(Range range, std::function<bool()> may_send,
+                            Callback<void> callback) const {
+  call_async(open_file_, std::move(callback),
+             bind_request(open_file_, deallocate_range, range, std::move(may_send)));
 }
 
 void File::copy_async(const File& source, Range source_range, uint64_t offset,

@@ -16,7 +16,8 @@ void configure_request(SimpleRequest<T>& request, FileState& file) {
 
 template <typename Args>
 void submit_space_change(CoreState& core, const MutationToken& token, const OpenReference& open,
-                         Range range, Callback<void> callback) {
+                         Range range, const std::function<bool()>& may_send,
+                         Callback<void> callback) {
   // An allocation changes only the size.
   const Range changed_range = Args::kOp == nfs::Op::kDeallocate ? range : Range{0, 0};
   open->file->cache.begin_change(changed_range);
@@ -31,16 +32,17 @@ void submit_space_change(CoreState& core, const MutationToken& token, const Open
     permission.add_operation(builder, Args{open->file->open_stateid, range.offset, range.length});
   };
   // Resending an earlier write after a crash would fill the hole again.
-  auto submit = [&core, token, open, encoder,
+  auto submit = [&core, token, open, encoder, may_send,
                  finish = keep_writes_stable(*open->file, std::move(finish)),
                  pin = FilePin{core, open->file}]() mutable {
     const auto decoder = [](Reply& reply) {
       reply.skip_results(2);
       return Result<void>{};
     };
-    configure_request(submit_change<void>(core, token, open->credentials, encoder, decoder,
-                                          convert_version_errors(std::move(finish))),
-                      *open->file);
+    auto& request = submit_change<void>(core, token, open->credentials, encoder, decoder,
+                                        convert_version_errors(std::move(finish)));
+    configure_request(request, *open->file);
+    request.may_send = may_send;
     pin.release();
   };
   call_when_file_stable(core, *open->file, std::move(submit));
@@ -48,7 +50,7 @@ void submit_space_change(CoreState& core, const MutationToken& token, const Open
 
 template <typename Args>
 void change_space(CoreState& core, const OpenReference& open, Range range,
-                  Callback<void> callback) {
+                  const std::function<bool()>& may_send, Callback<void> callback) {
   if (range.length == kToEndOfFile) range.length -= range.offset;
   if (range.length == 0 || range.length > UINT64_MAX - range.offset) {
     return callback(tl::make_unexpected(
@@ -56,20 +58,20 @@ void change_space(CoreState& core, const OpenReference& open, Range range,
   }
   submit_mutation(core, {open.get(), {range.offset, range.offset + range.length - 1}},
                   std::move(callback), [&](const MutationToken& token, Callback<void> done) {
-                    submit_space_change<Args>(core, token, open, range, std::move(done));
+                    submit_space_change<Args>(core, token, open, range, may_send, std::move(done));
                   });
 }
 
 }  // namespace
 
 void allocate_range(CoreState& core, const OpenReference& open, Range range,
-                    Callback<void> callback) {
-  change_space<nfs::AllocateArgs>(core, open, range, std::move(callback));
+                    const std::function<bool()>& may_send, Callback<void> callback) {
+  change_space<nfs::AllocateArgs>(core, open, range, may_send, std::move(callback));
 }
 
 void deallocate_range(CoreState& core, const OpenReference& open, Range range,
-                      Callback<void> callback) {
-  change_space<nfs::DeallocateArgs>(core, open, range, std::move(callback));
+                      const std::function<bool()>& may_send, Callback<void> callback) {
+  change_space<nfs::DeallocateArgs>(core, open, range, may_send, std::move(callback));
 }
 
 void find_content(CoreState& core, const OpenReference& open, nfs::DataContent content,

@@ -9,9 +9,9 @@
 namespace rangefs::client {
 
 void allocate_range(CoreState& core, const OpenReference& open, Range range,
-                    Callback<void> callback);
+                    const std::function<bool()>& may_send, Callback<void> callback);
 void deallocate_range(CoreState& core, const OpenReference& open, Range range,
-                      Callback<void> callback);
+                      const std::function<bool()>& may_send, Callback<void> callback);
 void find_content(CoreState& core, const OpenReference& open, nfs::DataContent content,
                   uint64_t offset, Callback<uint64_t> callback);
 

@@ -91,7 +91,14 @@ void DataHandler::allocate_range(fuse_req_t request, fuse_ino_t node_id, int mod
     inode.kernel_size.set_resizing(false);
     reply_status(request, result);
   };
-  if (!zeroes_range) return file.allocate_async(range, reply);
+  const auto send_first_change = [&](client::Callback<void> finish) {
+    const auto start = [&](std::function<bool()> may_send, client::Callback<void> callback) {
+      extends_file ? file.allocate_async(range, std::move(may_send), std::move(callback))
+                   : file.deallocate_async(range, std::move(may_send), std::move(callback));
+    };
+    interrupts_.send_change<void>(request, inode.handle.group_index, start, std::move(finish));
+  };
+  if (!zeroes_range) return send_first_change(reply);
   const auto allocate_again = [=] {
     if (!extends_file) return reply({});
     file.allocate_async(range, [=](const client::Result<void>& result) {
@@ -107,21 +114,19 @@ void DataHandler::allocate_range(fuse_req_t request, fuse_ino_t node_id, int mod
       next();
     });
   };
-  const auto punch_hole = [=] {
-    file.deallocate_async(range, [=](const client::Result<void>& result) {
-      if (!result) return reply(result);
-      drop_pages(allocate_again);
-    });
+  const auto finish_hole = [=](const client::Result<void>& result) {
+    result ? drop_pages(allocate_again) : reply(result);
   };
-  if (!extends_file) return punch_hole();
+  if (!extends_file) return send_first_change(finish_hole);
   // A quota could refuse to allocate a hole again, but refuses no write to an allocated range. Only
   // a full disk does, which still accepts a hole.
   const auto finish_writes = [=](const client::Result<void>& result) {
-    if (!result && client::get_errno(result.error()) == ENOSPC) return punch_hole();
+    if (!result && client::get_errno(result.error()) == ENOSPC)
+      return file.deallocate_async(range, finish_hole);
     drop_pages([=] { reply(result); });
   };
   // The allocation comes first, so that a lack of space fails the call before any data is gone.
-  file.allocate_async(range, [=](const client::Result<void>& allocated) {
+  send_first_change([=](const client::Result<void>& allocated) {
     allocated ? write_zeros(file, range.offset, range.offset + range.length, finish_writes)
               : reply(allocated);
   });

@@ -135,11 +135,13 @@ void NameHandler::create_node(fuse_req_t request, fuse_ino_t parent, const char*
                                     .want_delegation = false,
                                     .caller = caller,
                                     .umask = specification.umask};
-  client_.open_at_async(
-      inodes_.get_handle(parent), name, options,
-      [callback](const client::Result<client::File>& file) {
-        callback(file.map([](const client::File& opened) { return opened.get_node(); }));
-      });
+  const auto ticket = interrupts_.watch_request(request, InterruptPolicy::kCancelOnKill);
+  const auto finish = [=, this](const client::Result<client::File>& file) {
+    interrupts_.finish_request(ticket);
+    callback(file.map([](const client::File& opened) { return opened.get_node(); }));
+  };
+  interrupts_.set_request_id(
+      ticket, client_.open_at_async(inodes_.get_handle(parent), name, options, finish));
 }
 
 void NameHandler::make_node(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t mode,

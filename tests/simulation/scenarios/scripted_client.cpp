@@ -185,7 +185,7 @@ ScriptedCall ScriptedClient::read_attribute(const std::string& name, std::string
 ScriptedCall ScriptedClient::allocate_record(const std::string& name, uint64_t index) {
   return start_call<void>(name, "", [&](auto& core, auto /*buffer*/, auto callback) {
     core.execute(host_.read_clock(), [&](client::CoreState& state) {
-      client::allocate_range(state, files_.at(name), get_record_range(index), callback);
+      client::allocate_range(state, files_.at(name), get_record_range(index), nullptr, callback);
     });
   });
 }
@@ -193,7 +193,7 @@ ScriptedCall ScriptedClient::allocate_record(const std::string& name, uint64_t i
 ScriptedCall ScriptedClient::deallocate_record(const std::string& name, uint64_t index) {
   return start_call<void>(name, "", [&](auto& core, auto /*buffer*/, auto callback) {
     core.execute(host_.read_clock(), [&](client::CoreState& state) {
-      client::deallocate_range(state, files_.at(name), get_record_range(index), callback);
+      client::deallocate_range(state, files_.at(name), get_record_range(index), nullptr, callback);
     });
   });
 }
