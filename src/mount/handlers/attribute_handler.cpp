@@ -110,12 +110,19 @@ void AttributeHandler::get_attributes(fuse_req_t request, fuse_ino_t node_id,
   }
   const std::shared_ptr<Inode> inode = inodes_.get_inode(node_id).shared_from_this();
   if (inode->directory_id) return get_directory_attributes(request, inode);
+  // The permission check is the only request of an open or `connect`.
+  if (inode->is_disposable) {
+    inodes_.record_refusal(*inode);
+    return static_cast<void>(fuse_reply_err(request, ESTALE));
+  }
   const Thread thread = credentials_.get_thread(request);
   // If the file has other descriptors, the kernel asks again for the permission check of an open.
   if (find_prepared_attributes(thread, *inode) == nullptr)
     return query_file_attributes(request, thread, inode);
+  // A later call, such as an open of /proc/self/fd/N, need not send a LOOKUP.
+  const size_t call_hash = open_predictor_.find_prepared_open(thread)->call_hash;
   KernelChannel::offload_task([=, this]() -> OffloadQueue::Continuation {
-    return [=, this, is_open_call = is_opening(thread.thread_id)] {
+    return [=, this, is_open_call = is_in_open_call(thread.thread_id, call_hash)] {
       const auto* attributes = is_open_call ? find_prepared_attributes(thread, *inode) : nullptr;
       if (attributes == nullptr) return query_file_attributes(request, thread, inode);
       reply_attributes(request, *inode, *attributes);
@@ -125,7 +132,8 @@ void AttributeHandler::get_attributes(fuse_req_t request, fuse_ino_t node_id,
 
 const client::Attributes* AttributeHandler::find_prepared_attributes(Thread thread,
                                                                      const Inode& inode) const {
-  const client::Node* node = open_predictor_.find_prepared_node(thread);
+  const auto* prepared = open_predictor_.find_prepared_open(thread);
+  const client::Node* node = prepared != nullptr ? &prepared->file.get_node() : nullptr;
   const bool is_usable = node != nullptr && node->handle == inode.handle &&
                          inode.kernel_size.is_exactly(node->attributes.size) &&
                          inode.kernel_permissions.is_exactly(node->attributes);
@@ -315,6 +323,9 @@ void AttributeHandler::set_attributes(fuse_req_t request, fuse_ino_t node_id, st
                                       int mask, fuse_file_info* info) {
   Inode& inode = inodes_.get_inode(node_id);
   client::AttributeChanges changes = make_changes(*values, mask);
+  // The file's descriptors would keep their size and pages.
+  if (changes.size && inode.is_detached && inode.may_reattach && !inodes_.try_reattach_file(inode))
+    return static_cast<void>(fuse_reply_err(request, ESTALE));
   const client::Caller caller = may_depend_on_groups(changes, mask, info)
                                     ? credentials_.read_credentials(request)
                                     : credentials_.get_credentials(request);
@@ -337,7 +348,7 @@ void AttributeHandler::set_attributes(fuse_req_t request, fuse_ino_t node_id, st
   };
   const auto callback = [=, this, &inode](const client::Result<client::Attributes>& result) {
     if (!result || !changes.size || !inode.has_raised_size) return reply(result, std::nullopt);
-    // The kernel takes this reply's size, which must not hide an append that has returned.
+    // The kernel takes this reply's size, which must not hide a resize that has returned.
     inode.resize_start_time = BootClock::now();
     client_.get_attributes_async(
         inode.handle, {}, [=](const client::Result<client::Attributes>& current) {
@@ -348,13 +359,13 @@ void AttributeHandler::set_attributes(fuse_req_t request, fuse_ino_t node_id, st
   const std::optional<client::File> file =
       info != nullptr && changes.size ? std::optional{files_.get_handle(info).file} : std::nullopt;
   if (is_ambiguous) return confirm_size(inode, *file, *changes.size, callback);
-  if (file) return file->set_size_async(*changes.size, callback);
-  if (fence_.has_stale_request(fuse_req_ctx(request)->pid)) {
+  if (!file && fence_.has_stale_request(fuse_req_ctx(request)->pid)) {
     inode.kernel_size.set_resizing(false);
     return static_cast<void>(fuse_reply_err(request, EIO));
   }
   const auto start = [&](std::function<bool()> may_send,
                          client::Callback<client::Attributes> finish) {
+    if (file) return file->set_size_async(*changes.size, std::move(may_send), std::move(finish));
     changes.may_send = std::move(may_send);
     client_.set_attributes_async(inode.handle, changes, caller, std::move(finish));
   };

@@ -131,9 +131,9 @@ void LookupHandler::start_lookup(const std::shared_ptr<Lookup>& lookup,
     return send_lookup(lookup);
   // A prepared file that no OPEN takes would keep its delegation, or its space after an unlink.
   KernelChannel::offload_task([=, this]() -> OffloadQueue::Continuation {
-    if (is_in_call_other_than_open(lookup->thread.thread_id))
-      return [=, this] { send_lookup(lookup); };
-    return [=, this] { send_lookup_as_open(lookup, *access); };
+    const std::optional<size_t> call_hash = read_possible_open_hash(lookup->thread.thread_id);
+    if (!call_hash) return [=, this] { send_lookup(lookup); };
+    return [=, this] { send_lookup_as_open(lookup, *access, *call_hash); };
   });
 }
 
@@ -153,7 +153,7 @@ std::vector<std::string> LookupHandler::inspect_call(const Lookup& lookup,
 }
 
 void LookupHandler::send_lookup_as_open(const std::shared_ptr<Lookup>& lookup,
-                                        client::Access access) {
+                                        client::Access access, size_t call_hash) {
   client_.open_at_async(
       lookup->directory->handle, lookup->name,
       {.access = access,
@@ -168,7 +168,7 @@ void LookupHandler::send_lookup_as_open(const std::shared_ptr<Lookup>& lookup,
           open_predictor_.get_last_file(lookup->directory->node_id, lookup->name) =
               file->get_node().handle;
           open_predictor_.record_lookup(lookup->thread,
-                                        {{*file, access, lookup->caller, open_token}});
+                                        {{*file, access, lookup->caller, open_token, call_hash}});
           return finish_lookup(*lookup, DirectoryCache::Entry{file->get_node()});
         }
         open_predictor_.record_miss(lookup->thread);
@@ -340,10 +340,11 @@ void LookupHandler::check_source_moved(const LastLookupTable::Entry& source,
 }
 
 // If the target has another node ID than the source, the kernel sends the RENAME. An open file, a
-// special one and a directory should keep their inode, so ESTALE repeats the call, which then finds
-// no source. For a target of which the kernel has an entry, ESTALE would repeat only the LOOKUP.
-// A rename looks up its source after all directories on its paths, so a restart at one of those
-// since then shows that this call is the repetition of a path walk.
+// FIFO and a socket must keep their inode, so they get a substitute, whose use repeats the call.
+// A directory should keep its inode too, so ESTALE repeats the call, which then finds no source.
+// But for a target of which the kernel has an entry, that would repeat only the LOOKUP. And the
+// kernel repeats a call only once, which a directory on its path can have caused since the source's
+// LOOKUP, if the thread has no ID.
 void LookupHandler::reply_possible_rename_entry(fuse_req_t request, Inode& directory,
                                                 const std::string& name,
                                                 const DirectoryCache::Entry& found,
@@ -354,15 +355,20 @@ void LookupHandler::reply_possible_rename_entry(fuse_req_t request, Inode& direc
     if (!interrupts_.finish_request(ticket)) return;
     const client::FileType type = found.node.attributes.type;
     if (const auto file = is_moved_source ? inodes_.find_inode(found.node.handle) : nullptr) {
-      const auto known = inodes_.find_directory(call.directory, name);
-      if (type == client::FileType::kDirectory && known) {
+      if (type == client::FileType::kDirectory) {
+        const auto known = inodes_.find_directory(call.directory, name);
+        const TimePoint since_time = call.thread_id == 0 ? source.reply_time : TimePoint::max();
+        if (!known && restarted_calls_.may_restart_at(call) &&
+            inodes_.try_record_restart(*file, call.directory, since_time)) {
+          return static_cast<void>(fuse_reply_err(request, ESTALE));
+        }
         if (known != file) inodes_.detach_directory(file->handle);
-      } else if (type == client::FileType::kSymlink ||
-                 (type == client::FileType::kRegular && file->open_count == 0)) {
+      } else if (file->open_count == 0 && type != client::FileType::kFifo &&
+                 type != client::FileType::kSocket) {
         inodes_.detach_file(*file, /*may_reattach=*/true);
-      } else if (restarted_calls_.may_restart_at(call) &&
-                 inodes_.try_record_restart(*file, call.directory, source.reply_time)) {
-        return static_cast<void>(fuse_reply_err(request, ESTALE));
+      } else if (!inodes_.has_refusal(*file, source.reply_time)) {
+        last_lookups_.restore_entry(call.thread_id, source);
+        return reply_substitute_entry(request, call, found.node);
       }
     }
     reply_entry(request, call.directory, call.existing_name, found);
@@ -498,6 +504,16 @@ void LookupHandler::reply_disposable_entry(fuse_req_t request, const RestartedCa
   inodes_.set_location(inode, call.directory, call.existing_name);
   const fuse_entry_param entry{.ino = inode.node_id,
                                .attr = make_stat(inode, directory.attributes)};
+  fuse_reply_entry(request, &entry);
+}
+
+void LookupHandler::reply_substitute_entry(fuse_req_t request, const RestartedCallTable::Call& call,
+                                           const client::Node& file) {
+  Inode& inode = inodes_.add_substitute_reference(file);
+  wal_indexes_.record_name(inode, call.directory, call.existing_name);
+  inodes_.clear_location(call.directory, call.existing_name);
+  inodes_.get_inode(call.directory).has_reported_entry = true;
+  const fuse_entry_param entry{.ino = inode.node_id, .attr = make_stat(inode, file.attributes)};
   fuse_reply_entry(request, &entry);
 }
 

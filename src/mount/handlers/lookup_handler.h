@@ -48,7 +48,8 @@ class LookupHandler {
   void watch_lookup(const std::shared_ptr<Lookup>& lookup);
   void handle_slow_lookups();
   /// Falls back to `send_lookup`.
-  void send_lookup_as_open(const std::shared_ptr<Lookup>& lookup, client::Access access);
+  void send_lookup_as_open(const std::shared_ptr<Lookup>& lookup, client::Access access,
+                           size_t call_hash);
   void send_lookup(const std::shared_ptr<Lookup>& lookup);
   /// Whether the server allowed the search at some time during the system call of `lookup`.
   bool has_passed_search_check(const Lookup& lookup);
@@ -92,6 +93,9 @@ class LookupHandler {
                                    const client::Node& directory);
   void reply_disposable_entry(fuse_req_t request, const RestartedCallTable::Call& call,
                               const client::Node& directory);
+  /// See `InodeTable::add_substitute_reference`.
+  void reply_substitute_entry(fuse_req_t request, const RestartedCallTable::Call& call,
+                              const client::Node& file);
   /// For a directory whose entry the kernel is unlikely to be able to move. A call that changes
   /// this name would not be repeated after that, so it gets a disposable inode.
   void reply_blocked_move(fuse_req_t request, const RestartedCallTable::Call& call,

@@ -158,6 +158,7 @@ void OpenHandler::finish_open(const Open& open, client::File file, uint64_t open
   handle.process_id = open.thread.process_id;
   if (handle.access == client::Access::kRead) handle.reader = open.options.caller;
   handle.is_executable = open.is_executable;
+  handle.is_append_mode = open.is_append_mode && handle.access != client::Access::kRead;
   const auto entry =
       is_create ? lookup_handler_.make_entry(open.node_id, open.name, handle.file.get_node())
                 : fuse_entry_param{.ino = open.node_id};

@@ -3,6 +3,8 @@
 
 #include "mount/handlers/page_read_handler.h"
 
+#include "mount/process/thread_status.h"
+
 namespace rangefs::mount {
 namespace {
 
@@ -27,6 +29,7 @@ struct PageReadHandler::PageRead {
   /// The change attribute that the file must then still have. A lost lock may have guarded it.
   std::optional<uint64_t> expected_change;
   client::File file;
+  pid_t thread_id = 0;
   InterruptMonitor::Ticket ticket;
   uint64_t pending_id = 0;  ///< In the file's PendingPageReads.
   std::stop_token stop_token;
@@ -59,6 +62,7 @@ void PageReadHandler::read_pages(fuse_req_t request, fuse_ino_t node_id, size_t 
   if (read->may_reopen) inode.mapped_file->reader = handle.reader;
   if (!handle.is_executable) read->expected_change = handle.file.get_node().attributes.change;
   read->file = handle.file;
+  read->thread_id = fuse_req_ctx(request)->pid;
   read->ticket = interrupts_.watch_request(request, InterruptPolicy::kAbandonOnKill);
   read->stop_token = interrupts_.get_stop_token(read->ticket);
   add_pending_read(*read);
@@ -92,9 +96,8 @@ void PageReadHandler::finish_read(const std::shared_ptr<PageRead>& read,
 // copy it takes no size at all, and after their reply those calls wait for the read's pages.
 void PageReadHandler::confirm_short_read(const std::shared_ptr<PageRead>& read, size_t read_size) {
   const auto retry = [=, this] {
-    if (read_size == 0 && read->inode->kernel_size.is_resizing() &&
-        !read->inode->is_allocation_awaiting_pages) {
-      // That call does not wait for the pages yet, and its result can make them exist.
+    if (read->inode->kernel_size.is_resizing() && !read->inode->is_allocation_awaiting_pages) {
+      // That call does not wait for the pages yet. Its reply or its end corrects the size.
       read->ignored_report_count = 0;
       read->retry_count = std::min(read->retry_count, kMaxRetryCountDuringResize);
     }
@@ -125,13 +128,24 @@ void PageReadHandler::confirm_short_read(const std::shared_ptr<PageRead>& read, 
       [=, this](bool /*has_run*/) { client_.call_after({}, compare_size); });
 }
 
-// A local disk too can show zeros in the rest of the last page. A larger read is a readahead, which
-// the kernel repeats page by page if it fails.
+// A larger read is a readahead, which the kernel repeats page by page if it fails. The last page
+// with data must not fail for a mapping, which would get SIGBUS. But sendfile would copy its zeros.
 void PageReadHandler::reply_unconfirmed_read(const std::shared_ptr<PageRead>& read,
                                              size_t read_size) {
-  if (read_size > 0 && std::cmp_less_equal(read->size, getpagesize()))
-    return reply_read(read, read_size);
-  reply_read(read, tl::make_unexpected(client::Error{.code = client::ErrorCode::kTimedOut}));
+  // A failure then lets the local call end, so a repetition after EINTR finds the current size.
+  const bool is_beside_resize = read->ignored_report_count >= kMaxIgnoredReportCount;
+  const auto reply = [=, this](bool should_fail) {
+    if (!should_fail) return reply_read(read, read_size);
+    const auto code =
+        is_beside_resize ? client::ErrorCode::kCancelled : client::ErrorCode::kTimedOut;
+    reply_read(read, tl::make_unexpected(client::Error{.code = code}));
+  };
+  const bool is_last_page = read_size > 0 && std::cmp_less_equal(read->size, getpagesize());
+  if (!is_last_page || !is_beside_resize) return reply(!is_last_page);
+  scheduler_.submit_task(
+      get_size_query_queue_id(read->inode->node_id, ++last_queue_serial_),
+      [read] { return is_splicing(read->thread_id); },
+      [=, this](bool is_copy) { client_.call_after({}, [=] { reply(is_copy); }); });
 }
 
 void PageReadHandler::reply_read(const std::shared_ptr<PageRead>& read,

@@ -56,6 +56,7 @@ struct WriteHandler::Write {
   uint64_t offset = 0;  ///< As the kernel chose it.
   std::vector<std::byte> data;
   pid_t thread_id = fuse_req_ctx(request)->pid;
+  uint64_t watch_generation = inode.watch_generation;
   std::unique_ptr<UnansweredWrite> unanswered = std::make_unique<UnansweredWrite>(inode);
 };
 
@@ -64,13 +65,26 @@ void WriteHandler::finish_write(const WritePointer& write, const client::Result<
   if (!offset) return fail_write(write, client::get_errno(offset.error()));
   Inode& inode = write->inode;
   const size_t size = write->data.size();
-  const auto reply = [=, this, &inode, is_moved = *offset != write->offset] {
+  const bool is_moved = *offset != write->offset;
+  const bool is_moved_for_reader = is_moved && coherence_.is_open_for_reading(inode);
+  const auto reply = [=, this, &inode] {
     write->unanswered->record_reply();
     inode.kernel_size.record_write(write->offset + size,
                                    may_be_append && size >= kMinSplitPartSize);
     if (is_moved) coherence_.mark_size_stale(inode);
+    if (is_moved_for_reader && *offset < write->offset) coherence_.start_refresh(inode);
+    coherence_.check_write_end(inode, write->offset + size, write->watch_generation);
     fuse_reply_write(write->request, size);
   };
+  const auto refresh = [this, file = inode.shared_from_this()] {
+    return coherence_.refresh_file(*file);
+  };
+  // The kernel's size would end within the appended bytes, and no server reports an own change.
+  const bool has_short_size = is_moved_for_reader && *offset > write->offset;
+  if (has_short_size && !inode.is_mapped) {
+    return kernel_cache_.submit_locked_task(
+        scheduler_, inode.node_id, inode, refresh, [reply](bool /*is_done*/) { reply(); }, reply);
+  }
   // The end of a write makes the kernel discard the size that it is requesting, so a stream of
   // writes would starve a refresh.
   if (!inode.is_mapped && inode.kernel_size.is_refreshing()) {
@@ -80,12 +94,9 @@ void WriteHandler::finish_write(const WritePointer& write, const client::Result<
   }
   // Until the kernel has the new size, a write-back of the last page zeroes the new bytes in it.
   if (const uint64_t kernel_size = inode.kernel_size.get_latest();
-      inode.is_mapped && !inode.read_write_files.is_empty() && *offset + size > kernel_size &&
-      kernel_size % getpagesize() != 0) {
-    scheduler_.submit_task(
-        inode.node_id,
-        [this, file = inode.shared_from_this()] { return coherence_.refresh_file(*file); },
-        [](bool /*is_refreshed*/) {});
+      has_short_size || (inode.is_mapped && !inode.read_write_files.is_empty() &&
+                         *offset + size > kernel_size && kernel_size % getpagesize() != 0)) {
+    scheduler_.submit_task(inode.node_id, refresh, [](bool /*is_refreshed*/) {});
   }
   mapping_handler_.drop_changed_pages(inode, {*offset, size}, reply);
 }
@@ -170,6 +181,9 @@ void WriteHandler::start_write(const WritePointer& write, const std::optional<Wr
                                bool is_append_mode) {
   const KernelFileSize& kernel_size = write->inode.kernel_size;
   const bool is_at_size = kernel_size.may_be_append_offset(write->offset);
+  // The kernel would keep that offset as the file position. The repeated call has the real size.
+  if (is_at_size && write->offset == CacheCoherence::kUnknownSize)
+    return write_with_unknown_flags(write);
   // Only RWF_NOAPPEND gives an offset that is not a size of the kernel's.
   if (call ? call->is_append : is_append_mode && is_at_size) {
     return append_part(write, call ? call->size : 0);
@@ -185,7 +199,7 @@ void WriteHandler::write_file(fuse_req_t request, fuse_ino_t node_id, const char
     return mapping_handler_.write_wal_index(request, inode, {data, size}, offset, *info);
   if (info->writepage)
     return mapping_handler_.write_pages(request, node_id, {data, size}, offset, info);
-  const OpenHandle& handle = files_.get_handle(info);
+  OpenHandle& handle = files_.get_handle(info);
   coherence_.record_locked_request(inode, handle.file, offset);
   // The next request overwrites `data`.
   const auto bytes = std::as_bytes(std::span{data, size});
@@ -196,6 +210,7 @@ void WriteHandler::write_file(fuse_req_t request, fuse_ino_t node_id, const char
                                                          static_cast<uint64_t>(offset),
                                                          {bytes.begin(), bytes.end()}});
   const bool is_append_mode = (info->flags & O_APPEND) != 0;
+  if (is_append_mode) handle.is_append_mode = true;
   const bool may_be_append = is_append_mode || inode.kernel_size.may_be_append_offset(offset);
   if (!may_be_append) return write_at_offset(write, offset, may_be_append);
   const std::optional<WriteCall> call =

@@ -104,6 +104,30 @@ Inode& InodeTable::add_disposable_reference(const client::Node& directory) {
   return *inode;
 }
 
+Inode& InodeTable::add_substitute_reference(const client::Node& file) {
+  const std::lock_guard lock(mutex_);
+  const std::shared_ptr<Inode> inode = make_inode(file);
+  inode->is_disposable = file.attributes.type != client::FileType::kRegular;
+  inode->is_detached = true;
+  inode->may_reattach = !inode->is_disposable;
+  inode->restart_time = BootClock::now();
+  inode->lookup_count = 1;
+  detached_inodes_.insert(inode);
+  return *inode;
+}
+
+void InodeTable::record_refusal(const Inode& substitute) {
+  const std::lock_guard lock(mutex_);
+  const auto current = inodes_.find(make_file_key(substitute.handle));
+  if (current == inodes_.end()) return;
+  current->second->restart_time = std::max(current->second->restart_time, substitute.restart_time);
+}
+
+bool InodeTable::has_refusal(const Inode& file, TimePoint since_time) {
+  const std::lock_guard lock(mutex_);
+  return file.restart_time >= since_time;
+}
+
 void InodeTable::remove_references(fuse_ino_t node_id, uint64_t reference_count) {
   if (node_id == FUSE_ROOT_ID) return;
   const std::lock_guard lock(mutex_);
@@ -148,11 +172,15 @@ void InodeTable::detach_file(Inode& file, bool may_reattach) {
 }
 
 bool InodeTable::try_reattach_file(Inode& file) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (!file.may_reattach) return false;
   const std::pair key{file.handle.group_index, file.handle.bytes};
   if (const auto current = inodes_.find(key); current != inodes_.end()) {
-    if (current->second->open_count > 0) return false;
+    if (current->second->open_count > 0) {
+      lock.unlock();
+      record_refusal(file);
+      return false;
+    }
     current->second->is_detached = true;
     current->second->may_reattach = true;
     detach_inode(file.handle);

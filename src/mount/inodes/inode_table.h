@@ -34,6 +34,13 @@ class InodeTable {
   Inode& add_reference(const client::Node& node);
   /// The same with a new node ID, which no other reference gets. `directory` keeps its usual one.
   Inode& add_disposable_reference(const client::Node& directory);
+  /// The same for a file whose inode must stay current: one that is open, a FIFO or a socket. A
+  /// request that needs the current inode must fail with ESTALE, after `record_refusal`.
+  Inode& add_substitute_reference(const client::Node& file);
+  void record_refusal(const Inode& substitute);
+  /// Whether a substitute of `file` from after `since_time` has been refused. The kernel creates an
+  /// entry under its directory's lock, so each earlier rename into that directory had ended.
+  [[nodiscard]] bool has_refusal(const Inode& file, TimePoint since_time);
   void remove_references(fuse_ino_t node_id, uint64_t reference_count);
 
   /// Null if the kernel does not know the file.
@@ -44,6 +51,7 @@ class InodeTable {
   /// Makes the next `add_reference` of that file use a new node ID, which has other cached pages.
   void detach_file(Inode& file, bool may_reattach = false);
   /// Makes the detached `file` current again, unless it may not be or the current inode is open.
+  /// Records a refusal in the second case.
   [[nodiscard]] bool try_reattach_file(Inode& file);
 
   /// These track where the kernel has each directory, of which it allows only one entry.

@@ -20,7 +20,14 @@ void LastLookupTable::record_lookup(pid_t thread_id, Inode& directory, std::stri
   Lookup& lookup = lookup_by_thread_id_[thread_id];
   lookup.entry.directory = directory.weak_from_this();
   lookup.entry.name = name;
+  lookup.entry.reply_time = BootClock::now();
   lookup.file = node.handle;
+}
+
+void LastLookupTable::restore_entry(pid_t thread_id, const Entry& entry) {
+  const std::lock_guard lock(mutex_);
+  const auto lookup = lookup_by_thread_id_.find(thread_id);
+  if (lookup != lookup_by_thread_id_.end()) lookup->second.entry = entry;
 }
 
 std::optional<LastLookupTable::Entry> LastLookupTable::find_other_entry(pid_t thread_id,
@@ -40,9 +47,10 @@ std::optional<LastLookupTable::Entry> LastLookupTable::find_other_entry(pid_t th
 
 void LastLookupTable::record_anonymous_lookup(Inode& file, Inode& directory,
                                               std::string_view name) {
+  const TimePoint now = BootClock::now();
   auto lookup = std::make_unique<Inode::AnonymousLookup>(
       Inode::AnonymousLookup{directory.weak_from_this(), std::string{name},
-                             directory.name_change_count, BootClock::now()});
+                             directory.name_change_count, now, now + kMaxLookupInterval});
   const std::lock_guard lock(mutex_);
   file.anonymous_lookup = std::move(lookup);
 }
@@ -56,13 +64,18 @@ std::optional<LastLookupTable::Entry> LastLookupTable::take_anonymous_entry(
       file.anonymous_lookup->name == name) {
     return std::nullopt;
   }
-  const auto lookup = std::move(file.anonymous_lookup);
+  Inode::AnonymousLookup& lookup = *file.anonymous_lookup;
+  std::optional<Entry> entry;
   // A rename keeps its source's directory locked.
-  if (!source_directory || source_directory->name_change_count != lookup->name_change_count ||
-      arrival_time > lookup->reply_time + kMaxLookupInterval) {
-    return std::nullopt;
+  if (source_directory && source_directory->name_change_count == lookup.name_change_count &&
+      arrival_time <= lookup.expiry_time) {
+    entry = {source_directory, lookup.name, lookup.reply_time};
+    // If this LOOKUP is a revalidation, the kernel sends another one.
+    lookup.expiry_time =
+        std::max(lookup.expiry_time, BootClock::now() + (lookup.expiry_time - arrival_time));
   }
-  return Entry{source_directory, std::move(lookup->name), lookup->reply_time};
+  if (!entry || file.directory_id) file.anonymous_lookup.reset();
+  return entry;
 }
 
 }  // namespace rangefs::mount

@@ -16,8 +16,7 @@ class LastLookupTable {
   struct Entry {
     std::weak_ptr<Inode> directory;
     std::string name;
-    /// Of a thread without an ID. For other threads, no LOOKUP has followed this one.
-    TimePoint reply_time = TimePoint::max();
+    TimePoint reply_time;
   };
 
   explicit LastLookupTable(ProcessInspector& processes) : processes_(processes) {}
@@ -25,6 +24,8 @@ class LastLookupTable {
   /// `node` has an empty handle if the name does not exist.
   void record_lookup(pid_t thread_id, Inode& directory, std::string_view name,
                      const client::Node& node);
+  /// Undoes that for a LOOKUP before which `find_other_entry` returned `entry`.
+  void restore_entry(pid_t thread_id, const Entry& entry);
   /// The entry of the thread's latest LOOKUP, if that has found `node` under another name.
   [[nodiscard]] std::optional<Entry> find_other_entry(pid_t thread_id, const Inode& directory,
                                                       std::string_view name,
@@ -33,8 +34,9 @@ class LastLookupTable {
   /// All threads outside the mount's PID namespace have the ID 0, so their lookups are kept by
   /// file.
   void record_anonymous_lookup(Inode& file, Inode& directory, std::string_view name);
-  /// Removes the latest such lookup of `file`, unless it is of `name`. Returns its entry if that
-  /// can be the source of a rename whose LOOKUP of the target `name` arrived at `arrival_time`.
+  /// Returns the latest such lookup of `file` if that can be the source of a rename whose LOOKUP of
+  /// the target `name` arrived at `arrival_time`. Removes that of a directory, unless it is of
+  /// `name`.
   [[nodiscard]] std::optional<Entry> take_anonymous_entry(Inode& file, const Inode& directory,
                                                           std::string_view name,
                                                           TimePoint arrival_time);

@@ -52,10 +52,10 @@ client::Handle& OpenPredictor::get_last_file(uint64_t parent, std::string_view n
   return file_by_name_hash_[absl::HashOf(parent, name)];
 }
 
-const client::Node* OpenPredictor::find_prepared_node(Thread thread) const {
+const OpenPredictor::PreparedOpen* OpenPredictor::find_prepared_open(Thread thread) const {
   const auto lookup = lookup_by_thread_id_.find(thread.thread_id);
   if (lookup == lookup_by_thread_id_.end() || !lookup->second.prepared) return nullptr;
-  return &lookup->second.prepared->file.get_node();
+  return &*lookup->second.prepared;
 }
 
 void OpenPredictor::record_miss(Thread thread) {

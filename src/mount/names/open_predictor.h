@@ -25,6 +25,7 @@ class OpenPredictor {
     client::Access access{};
     client::Caller caller;
     uint64_t open_token = 0;  ///< From `CacheCoherence::begin_open`.
+    size_t call_hash = 0;     ///< Of the LOOKUP's system call.
   };
 
   /// Call for a LOOKUP that needs the server. Returns the access of the expected open, if any.
@@ -35,7 +36,7 @@ class OpenPredictor {
   /// it.
   [[nodiscard]] client::Handle& get_last_file(uint64_t parent, std::string_view name);
   /// What the thread's latest LOOKUP has prepared, or null.
-  [[nodiscard]] const client::Node* find_prepared_node(Thread thread) const;
+  [[nodiscard]] const PreparedOpen* find_prepared_open(Thread thread) const;
   /// Call when the predicted open has failed.
   void record_miss(Thread thread);
   /// Call for an OPEN. Returns what the thread's latest LOOKUP has prepared, which need not match.

@@ -333,21 +333,31 @@ bool is_opening(pid_t thread_id) {
   return find_open_path_index(read_system_call(thread_id).number).has_value();
 }
 
-bool is_in_call_other_than_open(pid_t thread_id) {
-  const SystemCall call = read_system_call(thread_id);
-  const int number = call.number;
-  if (const std::optional<size_t> path_index = find_open_path_index(number))
-    return (call.arguments[*path_index + 1] & O_PATH) != 0;
-#ifdef SYS_creat
-  if (number == SYS_creat) return false;
-#endif
-  return number != SystemCall::kUnknown && number != SYS_openat2 && number != SYS_io_uring_enter;
-}
-
-size_t read_call_hash(pid_t thread_id) {
-  const SystemCall call = read_system_call(thread_id);
+static size_t hash_call(const SystemCall& call) {
   return absl::HashOf(call.number, call.arguments);
 }
+
+static bool may_send_open(const SystemCall& call) {
+  const int number = call.number;
+  if (const std::optional<size_t> path_index = find_open_path_index(number))
+    return (call.arguments[*path_index + 1] & (O_PATH | O_DIRECTORY)) == 0;
+#ifdef SYS_creat
+  if (number == SYS_creat) return true;
+#endif
+  return number == SystemCall::kUnknown || number == SYS_openat2 || number == SYS_io_uring_enter;
+}
+
+std::optional<size_t> read_possible_open_hash(pid_t thread_id) {
+  const SystemCall call = read_system_call(thread_id);
+  return may_send_open(call) ? std::optional{hash_call(call)} : std::nullopt;
+}
+
+bool is_in_open_call(pid_t thread_id, size_t call_hash) {
+  const SystemCall call = read_system_call(thread_id);
+  return find_open_path_index(call.number) && hash_call(call) == call_hash;
+}
+
+size_t read_call_hash(pid_t thread_id) { return hash_call(read_system_call(thread_id)); }
 
 /// Empty if the thread does not wait in FUSE, or the stack is hidden.
 static std::string read_kernel_stack(pid_t thread_id) {
@@ -381,6 +391,11 @@ bool is_renaming(pid_t thread_id) { return is_rename(read_system_call(thread_id)
 bool is_linking(pid_t thread_id) { return is_link(read_system_call(thread_id).number); }
 
 bool is_truncating(pid_t thread_id) { return read_system_call(thread_id).number == SYS_ftruncate; }
+
+bool is_splicing(pid_t thread_id) {
+  const int number = read_system_call(thread_id).number;
+  return number == SYS_sendfile || number == SYS_splice || number == SYS_copy_file_range;
+}
 
 bool may_be_linking(pid_t thread_id) {
   const int number = read_system_call(thread_id).number;

@@ -57,8 +57,10 @@ struct OpenCall {
 /// Accesses the process's memory, unlike `is_opening`.
 [[nodiscard]] std::optional<OpenCall> read_open_call(pid_t thread_id);
 [[nodiscard]] bool is_opening(pid_t thread_id);
-/// False if the call is unknown. True for an open with O_PATH, which sends no OPEN.
-[[nodiscard]] bool is_in_call_other_than_open(pid_t thread_id);
+/// `read_call_hash`, or no value if the call is known to send no OPEN for an existing regular file.
+[[nodiscard]] std::optional<size_t> read_possible_open_hash(pid_t thread_id);
+/// Whether the thread waits in an `open` or `openat` for which that has returned `call_hash`.
+[[nodiscard]] bool is_in_open_call(pid_t thread_id, size_t call_hash);
 
 /// A hash of the number and arguments of the call in which the thread waits; a constant if this
 /// process may not trace it.
@@ -70,6 +72,8 @@ struct OpenCall {
 [[nodiscard]] bool is_linking(pid_t thread_id);
 /// The same for ftruncate.
 [[nodiscard]] bool is_truncating(pid_t thread_id);
+/// The same for sendfile, splice and copy_file_range.
+[[nodiscard]] bool is_splicing(pid_t thread_id);
 /// Like `is_linking`, but also true if this process may not trace the thread.
 [[nodiscard]] bool may_be_linking(pid_t thread_id);
 /// The same for the getxattr and listxattr calls.

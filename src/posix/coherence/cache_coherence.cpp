@@ -26,10 +26,18 @@ constexpr Duration kMaxMonitorInterval = std::chrono::milliseconds{250};
 /// A truncation that takes this much longer than a refresh can be waiting for another mount, whose
 /// own truncation waits for this one.
 constexpr Duration kResizeTimeout = std::chrono::milliseconds{50};
-/// A write-back that delays an update for this long can be waiting for a stopped client.
-constexpr Duration kWriteBackTimeout = std::chrono::seconds{1};
-/// Larger than any file.
-constexpr uint64_t kUnknownSize = uint64_t{1} << 62;
+
+bool has_reader(const std::vector<const OpenHandle*>& handles) {
+  return std::ranges::any_of(
+      handles, [](const OpenHandle* handle) { return handle->access != client::Access::kWrite; });
+}
+
+/// If true, only the server can give the file a size that is safe both to read and to append at.
+bool has_reader_and_appender(const std::vector<const OpenHandle*>& handles) {
+  return has_reader(handles) && std::ranges::any_of(handles, [](const OpenHandle* handle) {
+           return handle->is_append_mode.load();
+         });
+}
 
 }  // namespace
 
@@ -97,6 +105,18 @@ void CacheCoherence::start_refresh(Inode& inode) {
     groups_[inode.handle.group_index].needs_round = true;
   }
   start_round(inode.handle.group_index);
+}
+
+bool CacheCoherence::is_open_for_reading(const Inode& inode) {
+  const std::lock_guard lock(mutex_);
+  const auto& files = groups_[inode.handle.group_index].files;
+  const auto file = files.find(inode.handle.bytes);
+  return file != files.end() && has_reader(file->second.handles);
+}
+
+void CacheCoherence::check_write_end(Inode& inode, uint64_t end_offset, uint64_t generation) {
+  if (inode.watch_generation == generation || inode.kernel_size.get_latest() != end_offset) return;
+  is_open_for_reading(inode) ? start_refresh(inode) : mark_size_stale(inode);
 }
 
 void CacheCoherence::record_locked_request(Inode& inode, const client::File& file,
@@ -320,6 +340,7 @@ void CacheCoherence::await_unreachable_group(uint32_t group_index, const Waiter&
   const auto await_if_used = [=, this] {
     std::set<ino_t> inode_numbers;
     std::vector<std::shared_ptr<Inode>> inodes;
+    bool has_appender = false;
     std::unique_lock lock(mutex_);
     Group& group = groups_[group_index];
     for (const auto& [filehandle, file] : group.files) {
@@ -328,11 +349,12 @@ void CacheCoherence::await_unreachable_group(uint32_t group_index, const Waiter&
           })) {
         inode_numbers.insert(file.inode->inode_number);
         inodes.push_back(file.inode);
+        has_appender |= has_reader_and_appender(file.handles);
       }
     }
     lock.unlock();
     if (inode_numbers.empty() ||
-        processes_.find_used_files(waiter.locker_id, inode_numbers).empty())
+        (!has_appender && processes_.find_used_files(waiter.locker_id, inode_numbers).empty()))
       return std::ranges::all_of(inodes,
                                  [this](const auto& inode) { return invalidate_size(*inode); });
     lock.lock();
@@ -348,13 +370,22 @@ void CacheCoherence::await_unreachable_group(uint32_t group_index, const Waiter&
 }
 
 bool CacheCoherence::invalidate_size(Inode& inode) {
-  if (!inode.writable_files.is_empty() || inode.kernel_size.get_latest() == kUnknownSize)
-    return true;
   std::unique_lock lock(mutex_);
   Group& group = groups_[inode.handle.group_index];
-  if (!group.is_unreachable) return true;
+  const auto file = group.files.find(inode.handle.bytes);
+  if (!group.is_unreachable || file == group.files.end() || !has_reader(file->second.handles))
+    return true;
+  if (group.unknown_size_filehandles.contains(inode.handle.bytes) &&
+      inode.kernel_size.get_latest() == kUnknownSize) {
+    return true;
+  }
   lock.unlock();
-  if (!kernel_cache_.raise_size(inode.node_id, kUnknownSize, std::byte{})) return false;
+  // The first report precedes any append at that offset. A refresh can replace it before the store.
+  inode.kernel_size.record_report(kUnknownSize);
+  if (!kernel_cache_.raise_size(inode.node_id, kUnknownSize, std::byte{})) {
+    mark_size_stale(inode);
+    return false;
+  }
   inode.kernel_size.record_report(kUnknownSize);
   lock.lock();
   group.unknown_size_filehandles.insert(inode.handle.bytes);
@@ -827,16 +858,13 @@ void CacheCoherence::start_attempt(const UpdatePointer& running, int deferral_co
 }
 
 bool CacheCoherence::is_stale_for(const RunningUpdate& running, const Waiter& waiter) {
-  const Inode& inode = *running.update.file.inode;
-  // A drop of the pages must first write them back, and so must a refresh that changes the size.
-  if (write_back_counts_.contains(inode.node_id) &&
-      scheduler_.get_time() - running.update.creation_time >= kWriteBackTimeout) {
-    return false;
-  }
+  if (!running.is_size_stale) return running.are_pages_stale;
+  const client::Handle& handle = running.update.file.inode->handle;
+  const Group& group = groups_[handle.group_index];
+  if (!waiter.is_in_other_group || !group.is_unreachable) return true;
   // No size can be had, and the pages have an update of their own. See `await_unreachable_group`.
-  if (running.is_size_stale)
-    return !waiter.is_in_other_group || !groups_[inode.handle.group_index].is_unreachable;
-  return running.are_pages_stale;
+  const auto file = group.files.find(handle.bytes);
+  return file != group.files.end() && has_reader_and_appender(file->second.handles);
 }
 
 void CacheCoherence::record_progress(const UpdatePointer& running,
@@ -939,8 +967,8 @@ void CacheCoherence::raise_size_beside_resize(const UpdatePointer& running) {
     }
   }
   lock.unlock();
-  if (!reader) return mark_update_slow(running);
   inode->has_raised_size = true;
+  if (!reader) return mark_update_slow(running);
   const auto last_byte = std::make_shared<std::byte>();
   const auto raise = [=, this] {
     inode->kernel_size.record_report(size);
@@ -1005,6 +1033,7 @@ void CacheCoherence::await_slow_updates(const Grant& grant, int error_number,
     if (is_stale) running->stale_waiters.push_back(waiter);
     lock.unlock();
     if (is_stale) start_monitoring(running);
+    if (is_stale && waiter.is_in_other_group) grant.on_outage();
   }
 }
 
@@ -1020,8 +1049,10 @@ void CacheCoherence::await_used_files(pid_t locker_id, std::vector<UpdatePointer
       inode_numbers.insert(running->update.file.inode->inode_number);
     const std::set<ino_t> used_numbers = processes_.find_used_files(locker_id, inode_numbers);
     for (const UpdatePointer& running : updates) {
-      if (running->update.has_stale_size && !invalidate_size(*running->update.file.inode))
-        return false;
+      std::unique_lock update_lock(mutex_);
+      const bool is_size_stale = running->is_size_stale && !running->is_finished;
+      update_lock.unlock();
+      if (is_size_stale && !invalidate_size(*running->update.file.inode)) return false;
     }
     const std::lock_guard lock(mutex_);
     for (const UpdatePointer& running : updates) {

@@ -24,6 +24,9 @@ namespace rangefs::posix {
 /// (state/session/change_leases.h). Thread-safe.
 class CacheCoherence {
  public:
+  /// The kernel's size of a file whose group is unreachable. Larger than any file.
+  static constexpr uint64_t kUnknownSize = uint64_t{1} << 62;
+
   CacheCoherence(Scheduler& scheduler, FileServer& server, ProcessInspector& processes,
                  KernelCache& kernel_cache, StoreFence& store_fence)
       : scheduler_(scheduler),
@@ -43,6 +46,12 @@ class CacheCoherence {
   void mark_size_stale(Inode& inode);
   /// The same, and starts that round.
   void start_refresh(Inode& inode);
+  /// Whether `sendfile` or a mapping can use the kernel's size of `inode`.
+  [[nodiscard]] bool is_open_for_reading(const Inode& inode);
+  /// Call after `KernelFileSize::record_write` for a change that the kernel takes to end at
+  /// `end_offset`. It raises its size to that, although another client can have truncated the file
+  /// since `Inode::watch_generation` was `generation`, at the request's arrival.
+  void check_write_end(Inode& inode, uint64_t end_offset, uint64_t generation);
   /// Call for a request that is sent under the inode's lock. It extends `file` without data up to
   /// `gap_end_offset`, if that is past its end.
   void record_locked_request(Inode& inode, const client::File& file, uint64_t gap_end_offset);
@@ -193,11 +202,12 @@ class CacheCoherence {
 
   /// Makes `make_waiter()` wait for a round if one is needed. Requires `mutex_`.
   void await_round(Group& group, bool needs_list, const auto& make_waiter);
-  /// Keeps the waiter's grant until the group answers, if the locker can read one of its files.
+  /// Keeps the waiter's grant until the group answers, if the locker can read one of its files, or
+  /// one is open both for reading and in append mode.
   void await_unreachable_group(uint32_t group_index, const Waiter& waiter);
-  /// If the file's group is unreachable and the file is not open for writing, gives the kernel a
-  /// size past every offset, so that `sendfile` and mappings request their pages and wait for that
-  /// group. An append would take that size as its file position.
+  /// If the file's group is unreachable and the file is open for reading, gives the kernel
+  /// kUnknownSize, so that `sendfile` and mappings request their pages and wait for that group. An
+  /// append would take that size as its file position, and so must fail.
   bool invalidate_size(Inode& inode);
   /// The change lease ends too. No lock then waits for a timeout to find the group unreachable.
   void handle_lease_expiry(uint32_t group_index);

@@ -56,6 +56,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
   /// The kernel has had two inodes for this directory, and would keep only one of them current.
   std::atomic<bool> has_alias = false;
   /// Only one system call has this node ID, so the kernel may mark it as dead although it exists.
+  /// Of a FIFO or socket: it must not be used, because the kernel keeps their state by inode.
   bool is_disposable = false;
   /// By the newest mode and ACL that the kernel was given.
   std::atomic<bool> is_searchable_by_all = false;
@@ -71,7 +72,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   /// While the size is being set: since when that call can have been waiting for other mounts to
   /// take its change. `TimePoint::max()` if it changes nothing that they cache.
   std::atomic<TimePoint> resize_start_time = TimePoint::max();
-  /// The KernelCache has been given another client's size during such a call.
+  /// Another client's resize can have returned during such a call. The KernelCache has been given
+  /// that size if it is larger.
   std::atomic<bool> has_raised_size = false;
   /// Held by the KernelCache during a refresh, and while it opens the file for a write-back. That
   /// open makes the kernel discard the attributes in flight.
@@ -111,6 +113,7 @@ struct Inode : std::enable_shared_from_this<Inode> {
     std::string name;
     uint64_t name_change_count = 0;  ///< Of `directory`.
     TimePoint reply_time;
+    TimePoint expiry_time;  ///< Of the next LOOKUP's arrival.
   };
   /// The latest by a thread without an ID. Guarded by the LastLookupTable's mutex.
   std::unique_ptr<AnonymousLookup> anonymous_lookup;
@@ -123,7 +126,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   uint64_t lookup_count = 0;
   std::pair<NodeId, std::string> location;  ///< Of a directory: its parent and name.
   std::weak_ptr<Inode> parent;              ///< Of `location`.
-  /// Of a directory: when a LOOKUP of its new name last restarted a call of unknown type.
+  /// The time of the latest LOOKUP of its new name that has restarted a call of unknown type. Of a
+  /// substitute: that of its own LOOKUP.
   TimePoint restart_time;
   /// Set while the kernel may still have the directory in its previous parent: the threads whose
   /// LOOKUP has reported the new one, each with the hash of its system call.

@@ -19,6 +19,8 @@ struct OpenHandle {
   pid_t process_id = 0;        ///< Of the opener.
   client::Caller reader;       ///< The opener's credentials, if `access` is kRead.
   bool is_executable = false;  ///< Opened by execve.
+  /// Opened or written with O_APPEND. `F_SETFL` sends no request.
+  std::atomic<bool> is_append_mode = false;
   /// The file's delegation serial from before the kernel's copies were last brought up to date.
   std::atomic<uint64_t> validated_serial = UINT64_MAX;
 

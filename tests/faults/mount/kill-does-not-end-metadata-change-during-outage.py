@@ -2,7 +2,8 @@
 """SIGKILL must end a process whose unsent change of a name or an attribute waits for the server.
 
 That change must not take effect after the exit. With --mkdir it creates a directory, and with
---rmdir it removes one. With --control the process waits in fstat instead.
+--rmdir it removes one. With --ftruncate or --fallocate it extends a file, and with --mknod it
+creates one. With --control the process waits in fstat instead.
 """
 
 import os
@@ -27,6 +28,12 @@ def kill_waiting_process():
             call = "os.mkdir('new')"
         if "--rmdir" in sys.argv:
             call = "os.rmdir('old')"
+        if "--ftruncate" in sys.argv:
+            call = "os.ftruncate(file, 100)"
+        if "--fallocate" in sys.argv:
+            call = "os.posix_fallocate(file, 0, 100)"
+        if "--mknod" in sys.argv:
+            call = "os.mknod('new')"
         worker.send_code("os.fstat(file)" if IS_CONTROL else call)
         path = f"/proc/{worker.process.pid}/wchan"
         wait_until(lambda: read_file(path) == b"request_wait_answer", 60, "the call waits")
@@ -36,8 +43,8 @@ def kill_waiting_process():
             return "exited", "alive after 15 s"
         deployment.start_server()
         os.mkdir(mount / "barrier")
-        mode = os.stat(mount / "reports/ledger").st_mode & 0o777
-        return (["ledger", "old"], 0o600), (sorted(os.listdir(mount / "reports")), mode)
+        status, names = os.stat(mount / "reports/ledger"), sorted(os.listdir(mount / "reports"))
+        return (["ledger", "old"], 0o600, 0), (names, status.st_mode & 0o777, status.st_size)
 
 
 run_scenario(kill_waiting_process)

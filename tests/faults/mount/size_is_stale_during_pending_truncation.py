@@ -3,11 +3,12 @@
 
 A proxy withholds the reply to an ftruncate, and forwards all other records. Another mount appends a
 record, which a second process on the first mount then copies. With --control the reply is delivered
-before the append.
+before the append. With --shared-mappings the mounts have that option.
 """
 
 import os
 import struct
+import sys
 import time
 
 from harness import IS_CONTROL, Deployment, Worker, run_scenario, write_file
@@ -18,7 +19,7 @@ RECORD = b"record"
 
 
 def copy_appended_record():
-    with Deployment() as deployment:
+    with Deployment(shared_mappings="--shared-mappings" in sys.argv) as deployment:
         proxy = ReplyProxy(deployment.port)
         mount, other = deployment.start_mount("first", proxy.port), deployment.start_mount("other")
         write_file(other / "journal", b"header")
