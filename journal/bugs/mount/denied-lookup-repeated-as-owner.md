@@ -22,4 +22,4 @@ The ACCESS request at the search check, which keeps Linux 6.12 from dropping oth
 | After another client's creation in the inner directory | 2 | 3 |
 
 **What remains:** The overtaken reply can still make the kernel itself deny a user that has just been admitted. Holding back the older reply only moves
-the race to the next request, so I did not build that.
+the race to the next request, so I did not build that. `mount/admitted_user_is_denied_once` shows it.

@@ -16,7 +16,8 @@ take effect after its process had been reaped.
 
 **Names and attributes.** `InterruptMonitor::send_change` gives the rule for writes to unsent changes of names and
 attributes. `mount/kill-does-not-end-metadata-change-during-outage` failed without it, also with `--mkdir` and
-`--rmdir`. Not attempted: `ftruncate`, `fallocate`, and `mknod` of a regular file.
+`--rmdir`. A later change gave that rule to `ftruncate` and to the first request of a `fallocate`, and lets a fatal signal cancel
+the `mknod` of a regular file as it does a creating open (`--ftruncate`, `--fallocate`, `--mknod`).
 
 **Failed attempt for Python.** A prototype ran each call on a worker thread. A cached read of 4 KiB took 47 µs
 instead of 2.9 µs on a busy host. Ctrl-C in a write still left `with file.lock(...)` only when the server returned,

@@ -23,3 +23,6 @@ It did not reproduce on Linux 7.3, with a withheld write-back or a withheld page
 In a Linux 6.12 guest that case did not reach its trigger: the server in the guest refused the mount's session with
 "Permission denied". The likely cause is that the guest does not load `inet_diag`, with which the server identifies
 a local peer. No fix was attempted.
+
+**Rejected, from reading Linux 6.12:** A thread with a descriptor table of its own could drop pages through a clone of `/dev/fuse`. The exit of the others would then end the requests that the mount has read.
+But `fuse_dev_release` aborts the connection only for the last clone, so the drop would still hang on any page whose request is unread, as each fault after the kill is.

@@ -56,3 +56,12 @@ Up to 32 MiB of copies for each file outlive an unlock.
 
 **What remains:** The kernel's own drops, at an `mmap`, a resize, or a `write` to the same page. `mount/withheld-read-into-mapping --other-source --mmap` loses all four records.
 So do the mount's drops at a lost connection, for changed pages, and for pages without a lock in that file when another client writes or a process opens it.
+
+## Keeping the dropped page
+
+**Failed attempt:** A pipe can hold a reference to a cached page, so the mount could keep each page that it writes back, and look for late data in it. I tried that from outside the mount, in the forced case with `--other-source`:
+`sendfile` into a pipe before the drop, and a second mapping's load after it. The kept page got the record in four of four reads. But the reader's own mapping showed zeros all four times, right after its `preadv`.
+That load sends no request, because the page is cached again, so the mount cannot give the right answer or an error before the program uses the zeros. Nor does anything show when such a read has ended, so no page could ever be released.
+
+The same holds for the mount's own remaining drops. Each is of a page that another client has changed or may change unreported, or bounds the mount's memory. Without them, a mapping would show old bytes under a lock.
+The exception is the drop at an `open` without an exclusive lock, which a truncating open needs (above).

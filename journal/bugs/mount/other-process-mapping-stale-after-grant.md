@@ -19,7 +19,7 @@ A grant does not wait for another group's outage unless the locker uses a file t
 
 **A wrong guess:** The first draft marked those sizes as stale at once. By reading, that would have sent each later local lock through the revalidation, and made the file's own users wait for the outage.
 
-**What remains:** A file that is open for writing on the mount is left out. The kernel takes an append's offset from its size and keeps it as the file position, so `lseek`
+**What remained,** until [a later fix](grant-skipped-writable-file.md): A file that is open for writing on the mount is left out. The kernel takes an append's offset from its size and keeps it as the file position, so `lseek`
 would return 2^62. Any writable descriptor can append, through `F_SETFL` or `RWF_APPEND`, which send no request. The case of a write-back that blocks for 1 s is unchanged.
 
-**Tests:** `cluster/size_is_stale_under_another_process_lock`, which is open with `--writable`, and `CacheCoherenceTest.SizeInAnUnreachableGroupExceedsEveryOffsetUntilThatGroupAnswers`.
+**Tests:** `cluster/size_is_stale_under_another_process_lock`, and `CacheCoherenceTest.SizeInAnUnreachableGroupExceedsEveryOffsetUntilThatGroupAnswers`.

@@ -26,4 +26,4 @@ the kernel takes the error as a failed revalidation, and looks the name up again
 
 **Cost:** After such a lookup, inotify watches of the moved file stay with the old inode. If the call is a `mkdir` or `link` onto the new name of a directory or an open file, it gets `ESTALE` instead of `EEXIST`, once.
 
-**What remains:** An untraceable caller, a source that is special or open on that mount, and a target for which the kernel had an entry, all together.
+**What remained,** until [a later fix](rename-of-moved-open-file-succeeded.md): An untraceable caller, a source that is special or open on that mount, and a target for which the kernel had an entry, all together.

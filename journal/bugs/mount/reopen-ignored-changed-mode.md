@@ -9,3 +9,11 @@
 **What remains:** It does not see the flags of `openat2`, of io_uring, or of a caller that it may not trace.
 
 **Test:** `mount/reopen_ignores_changed_mode`.
+
+## After a failed open
+
+An open that failed after its lookup left such a file too. The mount now prepares none for `O_DIRECTORY`. And the prepared attributes answer a permission check only if the caller's system call has the number and arguments of the lookup's.
+Both were read from `/proc` already, so that costs nothing. It also covers `openat2`, io_uring and untraceable callers, whose check now always asks the server.
+
+**What remains:** A reopen with the same arguments, which means the same buffer for its path (`--trailing-slash --same-buffer`). And one within two clock ticks, for which the kernel sends no check.
+A second read of `/proc` at each OPEN would close the latter, but leave the former, and cost untraceable callers a round trip for each open. In both, the server allowed that caller's open less than a second earlier.

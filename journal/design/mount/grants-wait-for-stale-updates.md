@@ -22,4 +22,4 @@ An update records whether the size and the pages are still stale, and a timer ex
 | Another group that is down | Drops the pages, and [raises the size past every offset](../../bugs/mount/other-process-mapping-stale-after-grant.md#a-file-in-a-group-that-is-down) unless the file is open for writing. |
 
 My first version lacked the second row. A forced case then showed a lock that timed out at 20 s, where 0.5.0 granted it at once, over old bytes and zeros.
-The last two rows are what remains of the old rule, and the manual lists them.
+The last two rows were what remained of the old rule, until [a later fix](../../bugs/mount/grant-skipped-writable-file.md).
