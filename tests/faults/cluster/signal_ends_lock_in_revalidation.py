@@ -87,7 +87,8 @@ def interrupt_lock(cluster):
 
     if (actual := describe_locks()) != expected:
         return False, expected, actual
-    restore_packets()
+    if not IS_CONTROL:
+        restore_packets()
     os.pread(rates, 5, 0)  # Returns once the mount reaches west again.
     poll_until(lambda: describe_locks() != expected, 2)
     actual = describe_locks()

@@ -3,7 +3,7 @@
 
 The other mount alternates between a record in another page, after which the locked page stays,
 and one in that page. The holder's own store must survive all of them. With --control it has
-no lock.
+no lock, and syncs each store, because a writer does not wait for an unlocked page's write-back.
 """
 
 import fcntl
@@ -30,6 +30,8 @@ def read_neighbor_records():
         for index in range(ROUND_COUNT):
             record = b"%d" % index
             holder.check_code(f"mapping[{index}] = ord('x')")
+            if IS_CONTROL:
+                holder.check_code("mapping.flush()")
             for offset in PAGE_SIZE, NEIGHBOR_OFFSET:
                 os.pwrite(writer, record, offset)
                 expected.append(repr(record))
