@@ -123,7 +123,9 @@ void DataHandler::allocate_range(fuse_req_t request, fuse_ino_t node_id, int mod
   const auto finish_writes = [=](const client::Result<void>& result) {
     if (!result && client::get_errno(result.error()) == ENOSPC)
       return file.deallocate_async(range, finish_hole);
-    drop_pages([=] { reply(result); });
+    // Another client's truncation during the writes would leave the size at the end of the last
+    // one.
+    drop_pages([=] { result ? allocate_again() : reply(result); });
   };
   // The allocation comes first, so that a lack of space fails the call before any data is gone.
   send_first_change([=](const client::Result<void>& allocated) {

@@ -3,14 +3,15 @@
 
 The mount cannot trace its callers. Another client renames a file that is bound to a path, so the
 new name gets a new inode. A `truncate` of that path changes the old inode, and the open one keeps
-its size and pages until the next lock or stat. With --control the file is not renamed.
+its size and pages until the next lock or stat. The call may fail with ESTALE instead, as an open of
+that path does, and must then change nothing. With --control the file is not renamed.
 """
 
 import os
 import subprocess
 
-from harness import (IS_CONTROL, UNTRACEABLE_PREFIX, Deployment, hold_lock, read_with_sendfile,
-                     run_scenario, write_file)
+from harness import (IS_CONTROL, UNTRACEABLE_PREFIX, Deployment, get_outcome, hold_lock, read_file,
+                     read_with_sendfile, run_scenario, write_file)
 
 
 def send_after_truncation():
@@ -27,8 +28,9 @@ def send_after_truncation():
         descriptor = os.open(mount / name, os.O_RDWR)
         with hold_lock(descriptor):
             assert read_with_sendfile(descriptor, 100) == b"header;removed"
-            os.truncate(bind_path, len(b"header;"))
-            return b"header;", read_with_sendfile(descriptor, 100)
+            outcome = get_outcome(lambda: os.truncate(bind_path, len(b"header;")))
+            expected = {None: b"header;", "ESTALE": b"header;removed"}[outcome]
+            return [expected] * 2, [read_with_sendfile(descriptor, 100), read_file(other / name)]
 
 
 run_scenario(send_after_truncation)
