@@ -10,8 +10,11 @@ If a user who still had the file open for writing had lost that permission, and 
 The file now stays open for reading. That writer's changes and exclusive locks fail with `EACCES`, until another open for writing succeeds.
 
 A later model tester found that this missed a reader with the writer's credentials (83.2), as in one process or any library client: it got one attempt, for
-both kinds of access. It is now also tried for reading alone. The simulator (seed 211) then showed that a lock which was pending during that reopen gave `EBADF`,
-for NFS4ERR_OPENMODE. That status now gives `EACCES`, as later calls do.
+both kinds of access. If it has a read-only open, it is now also tried for reading alone.
+
+The first attempt did that for every caller. A file with only a read-write open then gave `EACCES` for ever, instead of being lost so that its program
+opens it again, and the simulator failed in 7 or more of 2,100 seeds. It also showed that a call which was pending during the reopen gave `EBADF`, for
+NFS4ERR_OPENMODE. That status now gives `EACCES`, as later calls do.
 
 **Cost:** One allocation for each open file.
 

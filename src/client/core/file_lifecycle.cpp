@@ -123,6 +123,7 @@ void count_open(FileState& file, const OpenInstance& open, int increment) {
     file.writer_count += increment;
     opener->writer_count += increment;
   }
+  if (open.share_access == nfs::kShareRead) opener->read_only_count += increment;
   if (opener->reader_count + opener->writer_count == 0) file.openers.erase(opener);
 }
 

@@ -15,7 +15,7 @@ namespace {
 ///
 /// No one caller need be permitted all of the access. So the callers that have the file open are
 /// tried in turn, each for its own access, first until one has got read access. A caller that is
-/// refused both kinds of access is tried for reading alone.
+/// refused both kinds of access is tried for reading alone, if it has a read-only open.
 class ReopenRequest final : public Request {
  public:
   ReopenRequest(CoreState& core, FileState& file)
@@ -91,7 +91,9 @@ class ReopenRequest final : public Request {
     for (const FileState::Opener& opener : file_->openers) {
       const uint32_t access = missing_access & ((opener.reader_count > 0 ? nfs::kShareRead : 0) |
                                                 (opener.writer_count > 0 ? nfs::kShareWrite : 0));
-      if (access == nfs::kShareBoth) attempts_.push_back({opener.credentials, nfs::kShareRead});
+      if (access == nfs::kShareBoth && opener.read_only_count > 0) {
+        attempts_.push_back({opener.credentials, nfs::kShareRead});
+      }
       if ((access & required_access) != 0) attempts_.push_back({opener.credentials, access});
     }
     // Only the pending calls of a closed open need that access.

@@ -135,6 +135,7 @@ struct FileState : std::enable_shared_from_this<FileState> {
     EncodedCredentials credentials;
     size_t reader_count = 0;
     size_t writer_count = 0;
+    size_t read_only_count = 0;  ///< The readers that are not writers too.
   };
   std::vector<Opener> openers;
   TimePoint last_release_time = TimePoint::min();  ///< As in CoreState.
