@@ -28,6 +28,36 @@ TEST_F(QueuedWriteTest, TheRetryIsATaskOfTheConnection) {
   EXPECT_EQ(store->get_metadata(file_id).value().size, kRecordSize + 1);
 }
 
+TEST_F(QueuedWriteTest, AFileThatItHasRecalledIsNotDelegatedBeforeItsTurn) {
+  options.park_timeout = {};
+  restart_server();
+  TestClient& holder = add_client("holder");
+  TestClient& writer = add_client("writer");
+  const OpenFile file = holder.open_file("ledger");
+  const FileId file_id = store->lookup_name(kRootFileId, "ledger").value();
+  ASSERT_TRUE(store->write_file(file_id, 0, "d"));
+  const auto request_delegation = [&] {
+    return holder.call_server(PutFhArgs{file.filehandle}, WantDelegationArgs{})
+        .get_result<OpenDelegation>(Op::kWantDelegation)
+        .type;
+  };
+  const WriteArgs write{.data = "x"};
+  ASSERT_EQ(writer.call_server(PutFhArgs{file.filehandle}, write).status, Status::kDelay);
+  ASSERT_EQ(holder.return_delegation(file), Status::kOk);
+  while (store->write_file(file_id, 0, std::string(kRecordSize, 'd'))) {
+  }
+  std::function<void()> retry;
+  const uint32_t xid = writer.send_request(PutFhArgs{file.filehandle}, write);
+  writer.capture_next_task(retry);
+  ASSERT_FALSE(writer.has_reply(xid));
+  advance_time(2 * options.max_delegation_holdoff);
+  ASSERT_EQ(request_delegation(), DelegationType::kNoneExtended);
+  ASSERT_TRUE(retry);
+  retry();
+  EXPECT_EQ(writer.get_reply(xid).status, Status::kOk);
+  EXPECT_EQ(request_delegation(), DelegationType::kWrite);
+}
+
 TEST_F(QueuedWriteTest, TheRetriesOfOneFileRunInOrder) {
   constexpr uint32_t kUndelegated = kShareBoth | kWantNoDelegation;
   TestClient& first = add_client("first");

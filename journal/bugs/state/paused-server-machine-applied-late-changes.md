@@ -1,9 +1,9 @@
 # A server in a paused virtual machine applied changes past their deadline
 
-**Found by.** A model tester of exclusion, by reading. Another model reproduced it.
+**Found by.** A model tester of exclusion, by reading. Two other models reproduced it independently, one in a cluster (84.6).
 
 **Symptom.** The server was paused, and its `CLOCK_BOOTTIME` stopped. An exclusive open timed out, and created its file a second later, when the server
-resumed. A write whose lock is in another group has the same kind of deadline.
+resumed. In a cluster, a delayed write replaced that of the next holder of its lock.
 
 **Cause.** There were two. SET_DEADLINE used only that clock, although the manual assumes only that it or the wall clock advances. And the client
 ignored each later sample of the server's clock as too low, so its deadlines stayed too late for up to ten times the pause.
@@ -16,4 +16,4 @@ a client's next such change can be refused once, and is repeated.
 
 **What remains.** If both clocks stop, or until the wall clock is set, each client's pending changes and its next one can land late (69.9).
 
-**Tests.** `core/paused_server_creates_after_timeout`, also with `--later-call`. `--both-clocks` is an expected failure.
+**Tests.** `cluster/paused_machines_accept_late_write`, and `core/paused_server_creates_after_timeout`, also with `--later-call`. `--both-clocks` is an expected failure.

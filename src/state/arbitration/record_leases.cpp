@@ -1,5 +1,6 @@
 #include "state/arbitration/record_leases.h"
 
+#include "state/delegation/delegations.h"
 #include "state/model/file_waits.h"
 #include "wire/prefetch_types.h"
 
@@ -21,7 +22,8 @@ bool try_lease_record(const ServerState& server, FileState& file, OwnerId owner,
   const TimePoint now = server.options.read_clock();
   remove_ended_leases(file, now);
   if (!file.waits.empty() || file.record_leases.size() == kMaxLeaseCount ||
-      !file.locks.find_covering_kind(owner, range)) {
+      !file.locks.find_covering_kind(owner, range) ||
+      is_reserved_for_others(server, file, *file.lock_owners.at(owner).holder->client)) {
     return false;
   }
   std::erase_if(file.record_leases, [&](const RecordLease& lease) {

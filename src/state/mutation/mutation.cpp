@@ -2,6 +2,7 @@
 
 #include "state/arbitration/io_access.h"
 #include "state/linux_compat/kernel_client_guard.h"
+#include "state/model/file_waits.h"
 #include "state/mutation/audit_records.h"
 #include "state/mutation/entry_recalls.h"
 #include "state/session/change_leases.h"
@@ -49,6 +50,12 @@ Status apply_mutation(Mutation& mutation) {
   const NfsResult<LogPosition> result = mutation.change_store(server.mutable_store_);
   if (!result) {
     erase_audit_records(server, audit_records);
+    // Otherwise the bytes for which it has waited could be granted again while it is queued.
+    if (result.error() == kSuspended && effects.written_file != nullptr &&
+        (compound.wait_kind || compound.progress.was_parked)) {
+      reserve_file(server, *effects.written_file, compound.get_client().serial,
+                   server.options.lease);
+    }
     return result.error();
   }
   const LogPosition position = *result;
