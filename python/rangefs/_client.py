@@ -182,6 +182,7 @@ class Client:
                 *(path, mode, permissions, delegation),
                 *(owner, *byte_range, lock_type, _native.convert_timeout(timeout)),
                 *(buffer, length, read_size),
+                has_first_lock=True,
             )
             return file, Lock(file, owner, byte_range), bytes(memoryview(buffer)[: read_size.value])
         except BaseException:
@@ -197,6 +198,7 @@ class Client:
         permissions: int | None,
         delegation: bool,
         *arguments: object,
+        has_first_lock: bool = False,
     ) -> None:
         if mode not in _OPEN_FLAGS:
             raise ValueError(f"mode={mode!r} must be one of {', '.join(_OPEN_FLAGS)}")
@@ -204,7 +206,7 @@ class Client:
         request = ctypes.c_void_p()
         flags = _OPEN_FLAGS[mode]
         try:
-            if mode in ("w+", "x+") and begin_call is library.rangefs_begin_open:
+            if mode in ("w+", "x+") and not has_first_lock:
                 flags |= _native.OPEN_CALLER_WAITS
                 pending_opens[id(request)] = (threading.get_ident(), self, request)
             status = begin_call(
