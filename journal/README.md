@@ -227,6 +227,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [The close at ten times the size](measurements/ten-times-close.md)
 - [The close after the fixes of 0.5.0's faults](measurements/the-close-after-the-fixes-of-0-5-0.md)
 - [The close after the work on speed](measurements/the-close-after-the-speed-work.md)
+- [The full close at the limits](measurements/the-close-at-the-limits.md)
 - [Where the time goes in a group](measurements/where-the-time-goes-in-a-group.md)
 - [Where the time goes in the close with 1 MiB in each file](measurements/where-the-time-goes-with-1-mib-files.md)
 - [Where the close's time goes](measurements/where-the-time-goes.md)
@@ -251,6 +252,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [One standby's expired certificate kept new clients out of the group](bugs/access/one-bad-certificate-kept-clients-out.md)
 - [One host used all client IDs, or all memory for their reply caches](bugs/access/one-host-used-all-client-ids.md)
 - [A rule with paths cost links times depth for each request (9.3)](bugs/access/path-rules-cost-links-times-depth.md)
+- [A queued write ran after a reload had withdrawn its client's access (82.1)](bugs/access/queued-write-passed-a-reload.md)
 - [A reconnection never ended after `setuid`](bugs/access/reconnection-after-setuid.md)
 - [A reconnection during a temporary `seteuid` changed the user for good (19.1)](bugs/access/reconnection-during-temporary-seteuid.md)
 - [A refused client kept locking and reading its delegated files](bugs/access/refused-client-read-its-cache.md)
@@ -410,11 +412,13 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A resend replaced a later stable write](bugs/client/overlapping-unstable-writes.md)
 - [A call by path gave `ESTALE` for a name that existed (61.17)](bugs/client/path-call-was-stale.md)
 - [A paused virtual machine granted locks after its revocation (E9)](bugs/client/paused-machine-kept-lease.md)
+- [A call that waited for a destroyed group did not follow its volume (84.3)](bugs/client/pending-call-missed-a-reassignment.md)
 - [Overlapping `lock_and_read` calls used quadratic memory and time (4.27)](bugs/client/pipelined-locks-kept-their-undos.md)
 - [Python's `File.close` released locks before other threads' writes](bugs/client/python-close-and-other-threads.md)
 - [Python's finalizers left freed handles](bugs/client/python-finalizers.md)
 - [Ctrl-C did not end `File.lock`](bugs/client/python-interrupt-behind-unlock.md)
 - [Queued lock calls exceed what a handoff may transfer (9.11)](bugs/client/queued-locks-exceed-the-transfer-limit.md)
+- [Unlocks during an outage took quadratic time (part of 9.11)](bugs/client/queued-unlocks-took-quadratic-time.md)
 - [A reconnection aborted a process at its thread limit](bugs/client/reconnection-at-thread-limit.md)
 - [A copy or write that exceeded a quota left a hole in a file of full size (48.1, 48.4)](bugs/client/refused-copy-left-a-hole.md)
 - [A refused write left a hole (61.11)](bugs/client/refused-write-left-hole.md)
@@ -530,9 +534,11 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A mount's first size refresh needed the root directory's lock (4.20)](bugs/mount/first-size-refresh-needed-the-root-lock.md)
 - [`flock -n` blocked, and ignored signals](bugs/mount/flock-second-open.md)
 - [A `flock` upgrade released its lock without a write-back (62.9)](bugs/mount/flock-upgrade-skipped-write-back.md)
+- [A new mount was fenced at another mount's former bind path (83.1)](bugs/mount/former-bind-path-fenced-new-mount.md)
 - [`fstat` missed an append while an `ftruncate` waited (62.12)](bugs/mount/fstat-stale-during-truncation.md)
 - [`getcwd` failed after a `mkdir` of a moved directory](bugs/mount/getcwd-after-a-directory-move.md)
 - [`getcwd` failed after a repeated `mkdir` of a moved directory (4.19)](bugs/mount/getcwd-after-a-repeated-mkdir.md)
+- [A grant left a writable file stale for other processes (62.5, remainder)](bugs/mount/grant-skipped-writable-file.md)
 - [The server's mount hung after a move of the data directory (62.14)](bugs/mount/host-mount-hung-after-data-directory-move.md)
 - [The server's own mount lost its locks at a failover](bugs/mount/host-mount-lost-its-locks-at-a-failover.md)
 - [The server's own mount trusted any server, and depended on its data directory](bugs/mount/host-mount-trusted-any-server.md)
@@ -607,6 +613,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A removal emptied the descriptors of a moved directory (4.4)](bugs/mount/removal-of-a-moved-directory.md)
 - [Extended attributes of a removed directory gave `ESTALE` (62.31)](bugs/mount/removed-directory-attributes-gave-estale.md)
 - [A rename in the root deadlocked with a write after an eviction (62.8)](bugs/mount/rename-deadlocked-with-write-after-eviction.md)
+- [Two clients succeeded in renaming an open file (62.7, remainder)](bugs/mount/rename-of-moved-open-file-succeeded.md)
 - [An open through /proc/self/fd ignored another client's chmod (78.3)](bugs/mount/reopen-ignored-changed-mode.md)
 - [A revoked mount reopened a file as another user (62.24)](bugs/mount/reopen-used-another-users-credentials.md)
 - [A restarted mount had no fence](bugs/mount/restarted-mount-had-no-fence.md)
@@ -616,6 +623,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A reader saw a revoked process's stores](bugs/mount/revoked-stores-in-a-shared-page.md)
 - [Samba's close of one handle ended another handle's shared lock (63.1)](bugs/mount/samba-close-ended-another-handles-lock.md)
 - [Samba's oplocks gave one lock to two holders (14.9)](bugs/mount/samba-oplocks.md)
+- [`sendfile` returned zeros beside a remote and a local truncation (62.6 and 62.11, remainders)](bugs/mount/sendfile-beside-two-truncations.md)
 - [`serve --mount` took a detached mount for a mounted one (62.2)](bugs/mount/server-took-detached-mount-for-mounted.md)
 - [`serve --mount` was ready before its mount (71.2)](bugs/mount/server-was-ready-before-its-mount.md)
 - [A shared lock failed for another process's refused stores (45.1)](bugs/mount/shared-lock-reports-refused-stores.md)
@@ -632,6 +640,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [SIGTERM of a busy mount exposed the local directory (62.1)](bugs/mount/terminated-mount-exposed-local-directory.md)
 - [An interval timer starved a free lock and a downgrade (62.18, 62.19)](bugs/mount/timer-signals-starved-locks.md)
 - [An open with O_TRUNC truncated after its lock had passed on (16.2)](bugs/mount/truncating-open-pending-at-lock-loss.md)
+- [A truncation through a bind mount left the open file stale (83.5)](bugs/mount/truncation-through-detached-inode.md)
 - [Truncations on two mounts delayed unrelated locks for seconds (73.3)](bugs/mount/truncations-delayed-unrelated-locks.md)
 - [An `unlink` behind a new write blocked its directory](bugs/mount/unlink-behind-a-new-write.md)
 - [`unlink` of a file that another client keeps recreating gave `ESTALE` (62.22)](bugs/mount/unlink-of-recreated-file-gave-estale.md)
@@ -641,7 +650,9 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A link and a volume's first lookup blocked their directory (4.10)](bugs/mount/waits-under-a-directory-lock.md)
 - [A WAL database in a snapshot was unreadable (68.21)](bugs/mount/wal-database-in-snapshot-was-unreadable.md)
 - [Before Linux 6.9, the watchdog kept a killed mount hanging (71.9)](bugs/mount/watchdog-kept-killed-mount-hanging.md)
+- [A write's reply left the kernel with a wrong size (83.3, 83.4)](bugs/mount/write-reply-left-wrong-size.md)
 - [Writes were acknowledged after a writeback error](bugs/mount/writeback-error-was-delayed.md)
+- [`FALLOC_FL_ZERO_RANGE` beside a truncation left a third size (83.6)](bugs/mount/zero-range-beside-truncation-left-other-size.md)
 - [FALLOC_FL_ZERO_RANGE deadlocked with a page read after another client's truncation (78.5)](bugs/mount/zero-range-deadlocked-with-page-read.md)
 - [`FALLOC_FL_ZERO_RANGE` zeroed the range and then failed with `EDQUOT` (41.20)](bugs/mount/zero-range-failed-after-zeroing.md)
 
@@ -738,6 +749,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A killed waiter's request revoked a silent holder (2.10)](bugs/state/dead-waiter-revokes-holder.md)
 - [A delayed RESUME_SESSION counted as its client's restart](bugs/state/delayed-resumption-counted-as-a-restart.md)
 - [A kernel client's local lock left it unfenced (9.18)](bugs/state/delegated-kernel-lock-was-not-fenced.md)
+- [A delegation outlived the reassignment of its volume (84.4)](bugs/state/delegation-outlived-a-reassignment.md)
 - [A client was revoked while its reclaim waited for the server's disk (2.9)](bugs/state/disk-stall-during-reclaim.md)
 - [O_EXCL succeeded on another host's file (63.10)](bugs/state/exclusive-create-opened-another-hosts-file.md)
 - [An exclusive creation created its file twice (11.6)](bugs/state/exclusive-creation-runs-twice.md)
@@ -765,6 +777,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A lock request was never sent](bugs/state/lock-held-back-for-a-delegation.md)
 - [LOCK and LOCKT returned statuses that the standard does not allow (14.8)](bugs/state/lock-statuses-outside-the-standard.md)
 - [An append under its own lock preceded a resend (60.13)](bugs/state/locked-append-preceded-a-resend.md)
+- [After a restart, a lower limit refused locks that were already granted (79.3)](bugs/state/lower-limit-refused-granted-locks.md)
 - [A restart lost adjacent locks of 2^64 - 1 bytes (60.10)](bugs/state/merged-range-was-not-reclaimed.md)
 - [Mixed waiters for one record stalled the locks of other files (60.15)](bugs/state/mixed-waiters-stalled-other-files.md)
 - [With `nconnect`, an unlock overtook a killed program's write (63.6)](bugs/state/nconnect-unlock-overtook-a-write.md)
@@ -776,7 +789,9 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Building every path exhausted the memory](bugs/state/paths-exhausted-memory.md)
 - [A pause of the server before a recall failed its waiter](bugs/state/pause-before-a-recall-failed-a-waiter.md)
 - [A paused group applied writes past their deadline (66.4)](bugs/state/paused-server-applied-expired-writes.md)
+- [A server in a paused virtual machine applied changes past their deadline](bugs/state/paused-server-machine-applied-late-changes.md)
 - [A planned stop during a reclaim dropped locks from the record (60.1)](bugs/state/planned-stop-narrowed-bounds-during-a-reclaim.md)
+- [In an overload, a write into another client's busy bytes returned to the queue's tail (82.2)](bugs/state/queued-write-lost-its-turn.md)
 - [A read delegation was granted over an exclusive lock (2.11)](bugs/state/read-delegation-over-lock.md)
 - [A read returned a write that a failover then undid (29.1)](bugs/state/read-of-uncommitted-write.md)
 - [Polls for a delegation walked every changed block of the file (60.5)](bugs/state/refused-delegations-walked-changed-blocks.md)
@@ -836,6 +851,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A new quota was exceeded after a failover](bugs/storage/new-quota-exceeded-after-failover.md)
 - [A read error of the past failed a later read](bugs/storage/past-read-error-failed-a-later-read.md)
 - [A damaged last frame passed for a torn write after a power loss (5.7)](bugs/storage/power-loss-hid-damaged-frame.md)
+- [Queued writes were reordered (80.3)](bugs/storage/queued-writes-were-reordered.md)
 - [A closed file filled a quota again, and a resend was refused (60.12)](bugs/storage/quota-refused-a-resend.md)
 - [Transient read errors destroyed files](bugs/storage/read-errors-destroyed-files.md)
 - [A rename over a file gave a false EDQUOT](bugs/storage/rename-over-a-file-got-edquot.md)
@@ -864,6 +880,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A test removed a history before any checkpoint referred to it (10.6)](bugs/testing/history-repair-test-race.md)
 - [Tests took a standby that is in sync for a complete copy](bugs/testing/in-sync-was-taken-for-complete.md)
 - [A test connected before its IPv6 address had a route](bugs/testing/ipv6-route-came-after-the-connection.md)
+- [The leads in the core, the library and access control](bugs/testing/leads-in-the-core-and-the-library.md)
 - [A test of the load generator depended on the speed of its host (10.6)](bugs/testing/load-test-update-count.md)
 - [The needless election of a slow primary's successor (10.1, fixed)](bugs/testing/needless-election-in-the-group-model.md)
 - [The simulator reported an allowed order of two concurrent writes (11.7)](bugs/testing/oracle-read-across-restart.md)
@@ -871,6 +888,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A test's restart of the server waited for that server](bugs/testing/restart-waited-for-its-own-close.md)
 - [A case of restores shared a mountpoint with 0.4.0](bugs/testing/restore-case-shared-a-mountpoint-with-0-4-0.md)
 - [Review of the checks that were narrowed before 0.3.0 (10.1 to 10.3)](bugs/testing/review-of-narrowed-checks.md)
+- [The fault shims missed range syncs (80.1)](bugs/testing/shims-missed-range-syncs.md)
 - [A test reconnected to a session that had expired](bugs/testing/silent-host-lost-its-session.md)
 - [The SQLite crash test timed out on a busy disk](bugs/testing/sqlite-crash-test-timed-out.md)
 - [Tests expected a diverged member to rejoin](bugs/testing/tests-expected-a-diverged-member-to-rejoin.md)
@@ -878,3 +896,4 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Tests under injected stalls](bugs/testing/tests-under-injected-stalls.md)
 - [Tests under load and under random delays](bugs/testing/tests-under-random-delays.md)
 - [The upgrade tests used the current program as the previous one (10.2)](bugs/testing/upgrade-tests-with-real-releases.md)
+- [Checks of 0.5.0 that could not fail, or had become weaker](bugs/testing/weak-checks-of-release-0-5-0.md)
