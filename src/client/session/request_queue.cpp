@@ -50,10 +50,10 @@ std::vector<std::shared_ptr<Request>> RequestQueue::take_requests(
     absl::FunctionRef<bool(const Request&)> is_taken) {
   std::vector<std::shared_ptr<Request>> taken;
   for (Requests& requests : ready_requests_) {
-    const auto tail = std::ranges::stable_partition(
-        requests, [&](const auto& entry) { return !is_taken(*entry); });
-    std::ranges::move(tail, std::back_inserter(taken));
-    requests.erase(tail.begin(), tail.end());
+    const auto tail = std::stable_partition(requests.begin(), requests.end(),
+                                            [&](const auto& entry) { return !is_taken(*entry); });
+    taken.insert(taken.end(), tail, requests.end());
+    requests.erase(tail, requests.end());
   }
   ready_count_ -= taken.size();
   return taken;
