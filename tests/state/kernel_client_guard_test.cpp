@@ -757,6 +757,20 @@ TEST_F(KernelClientGuardTest, OneWriteOfEachFileIsDelayedWhileAnUnlockWaitsForTh
   EXPECT_EQ(wait_for_status(*kernel_, unlock), Status::kOk);
 }
 
+TEST_F(KernelClientGuardTest, MoreFilesThanSlotsAreThrottled) {
+  std::vector<OpenFile> files;
+  for (int index = 0; index < 40; ++index) {
+    files.push_back(kernel_->open_file(std::to_string(index), kShareBoth | kWantNoDelegation));
+  }
+  kernel_->highest_slot_id = 15;
+  ASSERT_EQ(kernel_->get_reply(send_unlock()).status, Status::kDelay);
+  advance_time(1100ms);
+  for (const OpenFile& file : files) {
+    EXPECT_EQ(kernel_->call_server(PutFhArgs{file.filehandle}, ReadArgs{file.stateid, 0, 1}).status,
+              Status::kDelay);
+  }
+}
+
 TEST_P(ArrivalOrderTest, GapExpiresOnAHostThatIsNeverIdle) {
   EXPECT_EQ(unlock_guard(2, 1), Status::kDelay);
   uint32_t counter = 3;

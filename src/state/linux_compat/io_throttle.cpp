@@ -6,6 +6,7 @@ namespace {
 constexpr Duration kThrottleStep = std::chrono::seconds{1};
 /// The delayed requests then proceed, because something else keeps the queue full.
 constexpr Duration kMaxThrottleDuration = std::chrono::seconds{10};
+constexpr size_t kMaxDelayedCount = 4096;
 
 bool is_active(const IoThrottle& throttle, LeaseTime now) {
   return throttle.start_time != kNever && now < throttle.start_time + kMaxThrottleDuration;
@@ -26,8 +27,7 @@ bool must_throttle_request(const Compound& compound, uint64_t key) {
   auto& requests = throttle.delayed_requests;
   if (requests.contains(key)) return true;
   const FileId file_id = compound.current.file_id;
-  // The retries must not fill the slots themselves.
-  if (requests.size() >= compound.session->fore_channel.max_requests / 2 ||
+  if (requests.size() >= kMaxDelayedCount ||
       std::ranges::count(requests, file_id, [](const auto& entry) { return entry.second; }) >=
           (now - throttle.start_time) / kThrottleStep) {
     return false;

@@ -4,7 +4,8 @@
 Three programs on Linux 6.12 repeat direct writes of 256 requests each, to files of their own. The
 server cannot tell whether the host's queue has a killed program's change, so it postpones the
 unlock of an unrelated file. With --read they read instead. With --many-programs there are 128
-programs with 4 requests each. With --control three programs have 16 requests each.
+programs with 4 requests each. With --hundreds there are 400 with 2 each, which with --stat call
+`fstat` instead. With --control three programs have 16 requests each.
 """
 
 import sys
@@ -36,7 +37,7 @@ def measure_unlock(call, program_count, size, timeout):
     wait([pool.submit(fcntl.lockf, guard, fcntl.LOCK_UN)], timeout)
     return time.monotonic() - start_time, sum(end_time > start_time for end_time in end_times)
 
-pool, end_times = ThreadPoolExecutor(256), []
+pool, end_times = ThreadPoolExecutor(512), []
 """
 
 
@@ -46,9 +47,13 @@ def check_unlock() -> tuple[bool, str, str]:
         guest.mount_server(server.port, "vers=4.2,write=wait,noac,rsize=4096,wsize=4096")
         guest.check_code(GUEST_STATEMENTS)
         program_count, request_count = (128, 4) if "--many-programs" in sys.argv else (3, 256)
+        if "--hundreds" in sys.argv:
+            program_count, request_count = 400, 2
         if IS_CONTROL:
             program_count, request_count = 3, 16
         call = "os.preadv" if "--read" in sys.argv else "os.pwritev"
+        if "--stat" in sys.argv:
+            call = "lambda descriptor, *_: os.fstat(descriptor)"
         arguments = f"{call}, {program_count}, {4096 * request_count}, {2 * LEASE_SECONDS}"
         seconds, call_count = guest.run_code(f"measure_unlock({arguments})")
         return (
