@@ -47,6 +47,17 @@ bool has_outdated_parents(const VolumeMap& map, uint64_t applied_version) {
   return map.parents_version != 0 && map.parents_version < applied_version;
 }
 
+VolumeParents select_enforced_parents(const VolumeMap& map, uint64_t applied_version,
+                                      VolumeParents applied_parents) {
+  if (map.parents_version >= applied_version) return list_enforced_parents(map);
+  if (has_outdated_parents(map, applied_version)) return applied_parents;
+  for (const auto& parent : list_enforced_parents(map)) {
+    const auto [first, end] = applied_parents.equal_range(parent.first);
+    if (std::find(first, end, parent) == end) applied_parents.insert(parent);
+  }
+  return applied_parents;
+}
+
 void confirm_pending_parents(VolumeMap& map, const VolumeMap& applied_map,
                              const std::string& group) {
   for (PendingParent& parent : map.pending_parents) {

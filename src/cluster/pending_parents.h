@@ -20,6 +20,12 @@ void update_parents_version(VolumeMap& map, const VolumeMap& previous, uint64_t 
 /// Whether `map` has older parents than those of `applied_version`.
 bool has_outdated_parents(const VolumeMap& map, uint64_t applied_version);
 
+/// What a group other than the root group enforces under `map`, if it has applied `applied_parents`
+/// last, and `applied_version` at the highest. A map that release 0.5.0 has written can be older or
+/// newer than that version, so both its parents and the applied ones are enforced.
+VolumeParents select_enforced_parents(const VolumeMap& map, uint64_t applied_version,
+                                      VolumeParents applied_parents);
+
 /// For another group's primary, which enforces `applied_map`.
 void confirm_pending_parents(VolumeMap& map, const VolumeMap& applied_map,
                              const std::string& group);
@@ -28,7 +34,7 @@ void confirm_pending_parents(VolumeMap& map, const VolumeMap& applied_map,
 std::set<std::string> list_unconfirmed_groups(const VolumeMap& map, const PendingParent& parent,
                                               const std::string& root_group);
 
-/// What a group other than the root group enforces: the map's parents and its pending ones.
+/// The map's parents and its pending ones.
 VolumeParents list_enforced_parents(const VolumeMap& map);
 
 /// For each volume that `group` is adding: the topmost directory of its path that leads to none of

@@ -293,8 +293,8 @@ void VolumeService::publish_map(VolumeMap map, uint64_t attachment_count) {
 
 VolumeParents VolumeService::store_parents(bool are_complete) {
   const uint64_t applied_version = get_applied_parents_version();
-  const bool is_outdated = has_outdated_parents(*map_, applied_version);
-  VolumeParents parents = is_outdated ? list_stored_parents(*store_) : list_enforced_parents(*map_);
+  VolumeParents parents =
+      select_enforced_parents(*map_, applied_version, list_stored_parents(*store_));
   server_->set_parent_history(update_parent_history(*store_, parents, are_complete));
   // After the parents, so that a store with this version has them.
   if (map_->parents_version > applied_version) {

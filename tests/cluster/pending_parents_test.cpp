@@ -61,5 +61,20 @@ TEST(PendingParentsTest, TheVersionPassesThatOfAGroupAlsoIfTheClockIsBehind) {
   EXPECT_FALSE(has_outdated_parents(map, 200));
 }
 
+TEST(PendingParentsTest, AMapWithoutAVersionOnlyAddsToTheAppliedParents) {
+  const VolumeParents::value_type applied{{"clients"}, {0700}};
+  const VolumeParents::value_type published{{"clients"}, {0750}};
+  VolumeMap map{.parents = {{"/clients", published.second}}};
+  const VolumeParents both = {applied, published};
+  EXPECT_EQ(select_enforced_parents(map, /*applied_version=*/5, {applied}), both);
+  EXPECT_EQ(select_enforced_parents(map, /*applied_version=*/5, both), both);
+  // The root group has never published a version.
+  EXPECT_EQ(select_enforced_parents(map, /*applied_version=*/0, both), VolumeParents{published});
+  map.parents_version = 4;
+  EXPECT_EQ(select_enforced_parents(map, /*applied_version=*/5, {applied}), VolumeParents{applied});
+  map.parents_version = 6;
+  EXPECT_EQ(select_enforced_parents(map, /*applied_version=*/5, both), VolumeParents{published});
+}
+
 }  // namespace
 }  // namespace rangefs

@@ -15,7 +15,16 @@ A clock that is behind only causes that request.
 **Rejected.** The root group's log position as the version: a restore of that group can lower it. Withholding the volumes, as after the loss
 of the map: every client's opens would wait while the root group cannot reach etcd.
 
-**Cost.** One row, and one sync of each group for each change above a volume. A map that release 0.5.0 has written has no version and is
-accepted as before; otherwise a root group of that release could never change a permission again.
+**Cost.** One row, and one sync of each group for each change above a volume.
 
-**Tests.** `cluster/restored_etcd_returns_parent_permissions`, also with `--unforced` and `--failover`; `PendingParentsTest`.
+**Second fix.** A map that release 0.5.0 has written has no version, and was accepted as before, so a snapshot from before the upgrade still brought the earlier permissions
+back. Such a map can also be the newest: any member of 0.5.0 drops the version when it writes. Ignoring it would leave a volume unprotected
+that became active in it. So a group that has ever applied a version enforces both its stored parents and those of such a map, until the root group has published a version again.
+
+A grant can therefore take 0.5 s longer while a member of 0.5.0 runs. If the root group is put back on 0.5.0 from a backup, its restrictions arrive, and its
+grants only after its upgrade. While the root group has never run a later release, a restore of etcd has the effect that it has in 0.5.0.
+
+**A race in the script (80.2).** `--failover` timed out if the volume's group had written its key after the snapshot, because it then rightly refuses a switchover.
+The script now starts that group anew first, as the manual says.
+
+**Tests.** `cluster/restored_etcd_returns_parent_permissions`, also with `--unforced`, `--failover` and `--upgrade`; `PendingParentsTest`.

@@ -28,6 +28,7 @@ class Member:
         self.settings_path.write_text("")
         self.extra_arguments = []
         self.monitor_host = None
+        self.program = group.cluster.initial_program
         self.process = None
         self.process_gid = group.cluster.allocate_gid()
 
@@ -36,7 +37,7 @@ class Member:
         self.process = cluster.start_process(
             f"{self.group.name}-{self.name}",
             [
-                PROGRAM,
+                self.program,
                 "serve",
                 f"--config={self.settings_path}",
                 f"--data-dir={self.data_directory}",
@@ -138,8 +139,9 @@ class Group:
 class Cluster(common.Workspace):
     """The first of `group_names` is the root group."""
 
-    def __init__(self, group_names, serve_arguments=()):
+    def __init__(self, group_names, serve_arguments=(), initial_program=PROGRAM):
         super().__init__()
+        self.initial_program = initial_program
         self.directory = pathlib.Path(self.directory)
         self.serve_arguments = list(serve_arguments)
         self.last_gid = 41000
@@ -258,9 +260,9 @@ def restore_packets(table_name="faults"):
     subprocess.run(["nft", "delete", "table", "inet", table_name], check=True, timeout=10)
 
 
-def run_scenario(scenario, group_names, serve_arguments=(), shares_secret=True):
+def run_scenario(scenario, group_names, serve_arguments=(), shares_secret=True, program=PROGRAM):
     """`scenario(cluster)` returns (is_correct, expected, actual)."""
-    cluster = Cluster(group_names, serve_arguments)
+    cluster = Cluster(group_names, serve_arguments, program)
     for group in [] if shares_secret else cluster.groups.values():
         (group.directory / "group.key").write_text(secrets.token_hex(32))
 

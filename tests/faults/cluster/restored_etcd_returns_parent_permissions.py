@@ -6,7 +6,9 @@ volume /private/east. etcd is then restored. East takes the older permissions fr
 user reads a file that was created after the chmod.
 
 To force the order, the root group's packets to etcd are dropped. With --unforced they are not.
-With --failover east changes its primary after the restore. In the end, a chmod must still arrive.
+With --failover east starts anew after the restore, as the manual says, and changes its primary.
+With --upgrade the snapshot is of release 0.5.0, and all members are upgraded after the chmod.
+In the end, a chmod must still arrive.
 With --control etcd restarts with its current data.
 """
 
@@ -15,7 +17,29 @@ import sys
 import time
 
 from cluster_harness import IS_CONTROL, drop_packets, restore_packets, run_scenario, wait_until
-from common import poll_until
+from common import PROGRAM, get_program, poll_until
+
+IS_UPGRADED = "--upgrade" in sys.argv
+
+
+def upgrade_cluster(cluster):
+    for group in cluster.groups.values():
+        group.stop_members()
+        for member in group.members:
+            member.program = PROGRAM
+        group.start_members()
+    for group in cluster.groups.values():
+        group.wait_for_primary()
+    cluster.add_volume("/later", "east")  # Both primaries have applied the map since.
+
+
+def change_primary(cluster, group):
+    # A group refuses a switchover if it has changed its key since the snapshot.
+    group.stop_members()
+    cluster.run_etcdctl("del", f"/rangefs/groups/{group.name}")
+    group.start_members()
+    primary = group.wait_for_primary()
+    group.move_primary(next(member for member in group.members if member is not primary))
 
 
 def check_access(cluster):
@@ -38,6 +62,8 @@ def check_access(cluster):
         source = f"{connect_source}.open('/private/east/salaries', 'r').read(0, 6)"
         return other.try_source(source) == "b'secret'"
 
+    if IS_UPGRADED:
+        upgrade_cluster(cluster)
     assert not is_served(), "the user was served before the restore"
     cluster.stop_etcd()
     if not IS_CONTROL:
@@ -49,9 +75,7 @@ def check_access(cluster):
         drop_packets(*(f"meta skgid {member.process_gid} tcp dport 2379" for member in members))
     cluster.start_etcd()
     if "--failover" in sys.argv:
-        east = cluster.groups["east"]
-        primary = east.wait_for_primary()
-        east.move_primary(next(member for member in east.members if member is not primary))
+        change_primary(cluster, cluster.groups["east"])
     actual = "served" if poll_until(is_served, 10) else "refused"
     start_time = time.monotonic()
     if actual == "served":
@@ -67,4 +91,6 @@ def check_access(cluster):
     return actual == "refused", "the user is refused", f"the user is {actual}"
 
 
-run_scenario(check_access, ["main", "east"])
+run_scenario(
+    check_access, ["main", "east"], program=get_program("0.5.0") if IS_UPGRADED else PROGRAM
+)
