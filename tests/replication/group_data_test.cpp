@@ -258,9 +258,14 @@ TEST_F(GroupDataTest, AMemberRepairsItsSnapshotHistoryWhileItSeedsAnother) {
     return offset == std::string::npos ? 0 : std::stoull(metrics.substr(offset + name.size()));
   };
   // The second checkpoint from now on refers to the history; the first may be encoded already.
-  const uint64_t min_checkpoint_count = count_checkpoints() + 2;
+  uint64_t min_checkpoint_count = count_checkpoints() + 2;
   for (int round = 0; count_checkpoints() < min_checkpoint_count; ++round) {
     ASSERT_LT(round, 50);
+    // Only a primary has that metric, and it hands over after a stall of its host.
+    if (group_.wait_for_primary() != 0) {
+      make_primary(0);
+      min_checkpoint_count = count_checkpoints() + 2;
+    }
     overwrite_log();
   }
   group_.kill_member(0);
