@@ -12,6 +12,8 @@ namespace {
 
 /// A paused member accepts the connection and never answers.
 constexpr std::chrono::seconds kProbeTimeout{5};
+/// For all endpoints together. Unlike a member, a command does not repeat a request that has failed.
+constexpr Duration kEtcdTimeout = std::chrono::seconds{15};
 /// Outlasts a failover of the former group.
 constexpr std::chrono::seconds kReassignmentTimeout{10};
 constexpr std::chrono::milliseconds kPollInterval{50};
@@ -28,7 +30,9 @@ T get_or_throw(ClusterResult<T> result) {
 
 VolumeMapClient create_map_client(const std::filesystem::path& group_config) {
   const GroupConfig config = get_or_throw(load_group_config(group_config));
-  return {config.etcd, config.root_group};
+  const Duration timeout = kEtcdTimeout / std::ssize(config.etcd.endpoints);
+  return {config.etcd, config.root_group,
+          std::max<Duration>(timeout, VolumeMapClient::kDefaultTimeout)};
 }
 
 struct MemberProbe {

@@ -42,7 +42,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeMap, last_volume_id, groups, volumes, p
 
 namespace {
 
-constexpr std::chrono::seconds kEtcdTimeout{2};
 constexpr size_t kMaxPathSize = 1024;
 /// Its "map" is the result of `compress_text` for "map_size" bytes of JSON.
 constexpr int kCompressedVersion = 2;
@@ -202,9 +201,10 @@ ClusterResult<std::string> normalize_volume_path(std::string_view path) {
   return fmt::format("/{}", fmt::join(names, "/"));
 }
 
-VolumeMapClient::VolumeMapClient(EtcdOptions options, const std::string& root_group)
+VolumeMapClient::VolumeMapClient(EtcdOptions options, const std::string& root_group,
+                                 Duration timeout)
     : endpoint_count_(options.endpoints.size()),
-      etcd_(std::move(options), kEtcdTimeout),
+      etcd_(std::move(options), timeout),
       key_("/namespaces/" + root_group) {}
 
 ClusterResult<VolumeMap> VolumeMapClient::decode_map(const EtcdClient::Entry& entry) const {

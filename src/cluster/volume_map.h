@@ -114,7 +114,11 @@ std::vector<std::string> split_volume_path(std::string_view path);
 /// Not thread-safe.
 class VolumeMapClient {
  public:
-  VolumeMapClient(EtcdOptions options, const std::string& root_group);
+  static constexpr std::chrono::seconds kDefaultTimeout{2};
+
+  /// `timeout` is that of each request to one endpoint.
+  VolumeMapClient(EtcdOptions options, const std::string& root_group,
+                  Duration timeout = kDefaultTimeout);
 
   /// Empty if no group has registered yet.
   ClusterResult<VolumeMap> read_map();

@@ -33,7 +33,9 @@ def check_lock_listing(cluster):
     )
     time.sleep(25)
 
-    status = json.loads(cluster.run_cluster_command("status", "--json").stdout)
+    result = cluster.run_cluster_command("status", "--json")
+    assert result.stdout, result
+    status = json.loads(result.stdout)
     primary_name = next(row["primary"] for row in status["groups"] if row["group"] == "east")
     listing = run_program(
         "admin", "--cluster", cluster.root.config_path, "--json", "locks", "/east/ledger"
