@@ -1,5 +1,6 @@
 #include "cluster/cluster_admin.h"
 
+#include <absl/time/clock.h>
 #include <fmt/format.h>
 
 #include <future>
@@ -12,7 +13,7 @@ namespace {
 
 /// A paused member accepts the connection and never answers.
 constexpr std::chrono::seconds kProbeTimeout{5};
-/// For all endpoints together. Unlike a member, a command does not repeat a request that has failed.
+/// For all endpoints together. Unlike a member, a command does not repeat a failed request.
 constexpr Duration kEtcdTimeout = std::chrono::seconds{15};
 /// Outlasts a failover of the former group.
 constexpr std::chrono::seconds kReassignmentTimeout{10};
@@ -132,6 +133,7 @@ VolumeMap ClusterAdmin::enter_volume(const VolumeEntry& volume, Reassignment rea
         return changed.check_lost_volumes(volume);
       }
       changed = std::move(extended);
+      changed.record_reassignment(volume.path, absl::ToUnixMicros(absl::Now()));
       return {};
     }));
     const std::vector<std::string> former_groups = map.list_serving_former_groups(volume.path);

@@ -36,9 +36,10 @@ static void from_json(const nlohmann::json& json, FileSecurity& security) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PendingParent, id, path, security, confirmed_groups)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LostVolume, group, has_parents, former_groups)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeReassignment, group, version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VolumeMap, last_volume_id, groups, volumes, parents,
                                    pending_parents, parents_version, min_parents_version,
-                                   lost_volumes)
+                                   lost_volumes, reassignments)
 
 namespace {
 
@@ -178,6 +179,28 @@ ClusterResult<> VolumeMap::add_volume(VolumeEntry volume) {
   return {};
 }
 
+void VolumeMap::record_reassignment(const std::string& path, uint64_t time_microseconds) {
+  const VolumeEntry* volume = find_volume(path);
+  const auto lost = lost_volumes.find(path);
+  if (volume == nullptr || lost == lost_volumes.end() || lost->second.former_groups.empty() ||
+      lost->second.group != volume->group) {
+    return;
+  }
+  VolumeReassignment& reassignment = reassignments[path];
+  reassignment = {volume->group, std::max(reassignment.version + 1, time_microseconds)};
+}
+
+void VolumeMap::restore_reassignment(const std::string& path,
+                                     const VolumeReassignment& reassignment) {
+  if (reassignments[path].version >= reassignment.version) return;
+  reassignments[path] = reassignment;
+  const VolumeEntry* volume = find_volume(path);
+  if (volume != nullptr && volume->group == reassignment.group) return;
+  const LostVolume previous{volume != nullptr ? volume->group : reassignment.group};
+  lost_volumes.try_emplace(path, previous).first->second.reassign_volume(reassignment.group);
+  std::erase_if(volumes, [&](const VolumeEntry& entry) { return entry.path == path; });
+}
+
 std::vector<std::string> split_volume_path(std::string_view path) {
   return absl::StrSplit(std::string{path}, '/', absl::SkipEmpty{});
 }
@@ -220,6 +243,7 @@ ClusterResult<VolumeMap> VolumeMapClient::decode_map(const EtcdClient::Entry& en
     json.emplace("lost_volumes", nlohmann::json::object());    // Likewise.
     json.emplace("parents_version", 0);                        // Absent up to version 0.5.0.
     json.emplace("min_parents_version", 0);                    // Likewise.
+    json.emplace("reassignments", nlohmann::json::object());   // Likewise.
     if (json.at("version") == VolumeMap::kFormatVersion) return json.get<VolumeMap>();
     return tl::make_unexpected(
         fmt::format("etcd key {} has format version {}; this program reads version {}", key_,

@@ -73,6 +73,13 @@ struct LostVolume {
   void reassign_volume(const std::string& new_group);
 };
 
+/// The last change of a path's group that its former groups have confirmed.
+struct VolumeReassignment {
+  std::string group;
+  uint64_t version = 0;  ///< Grows with each one of that path, also across a restore of etcd.
+  bool operator==(const VolumeReassignment&) const = default;
+};
+
 struct VolumeMap {
   static constexpr int kFormatVersion = 1;
   static constexpr size_t kMaxVolumeCount = 1000;
@@ -88,7 +95,8 @@ struct VolumeMap {
   uint64_t parents_version = 0;
   /// From a group that has applied this version. The root group then publishes a higher one.
   uint64_t min_parents_version = 0;
-  std::map<std::string, LostVolume> lost_volumes;  ///< By path.
+  std::map<std::string, LostVolume> lost_volumes;           ///< By path.
+  std::map<std::string, VolumeReassignment> reassignments;  ///< By path.
   bool operator==(const VolumeMap&) const = default;
 
   /// Null if there is none.
@@ -104,6 +112,11 @@ struct VolumeMap {
   /// volume without an `error`. Fails if the group is unknown, or if the path is inside or above
   /// another volume.
   ClusterResult<> add_volume(VolumeEntry volume);
+  /// Call it once the volume at `path` is added. Does nothing unless that has ended a reassignment.
+  void record_reassignment(const std::string& path, uint64_t time_microseconds);
+  /// Does nothing unless `reassignment` is later than this map's. If the map then gives `path` to
+  /// another group, that becomes a former group, and the volume is lost.
+  void restore_reassignment(const std::string& path, const VolumeReassignment& reassignment);
 };
 
 /// Fails on the root, on "." and "..", and on names that are too long or not UTF-8.

@@ -5,6 +5,7 @@
 
 #include "cluster/parent_history.h"
 #include "cluster/pending_parents.h"
+#include "cluster/reassignments.h"
 #include "cluster/volume_directories.h"
 #include "replication/membership/member_record.h"
 
@@ -122,6 +123,7 @@ ClusterResult<> VolumeService::update_entries(VolumeMap& map) {
   std::erase_if(group.monitor_addresses, [&](const auto& entry) {
     return options_.group.find_member(entry.first) == nullptr;
   });
+  restore_reassignments(*store_, map, options_.group.root_group);
   for (auto& [path, group_name] : find_lost_volumes(map)) {
     map.lost_volumes.try_emplace(path, LostVolume{std::move(group_name)});
   }
@@ -306,6 +308,10 @@ VolumeParents VolumeService::store_parents(bool are_complete) {
 
 void VolumeService::apply_map() {
   if (server_ == nullptr || !map_) return;
+  const std::string& root_group = options_.group.root_group;
+  restore_reassignments(*store_, *map_, root_group);
+  creation_position_ =
+      std::max(creation_position_, store_reassignments(*store_, *map_, root_group));
   std::vector<std::vector<std::string>> local_paths;
   for (VolumeEntry& volume : map_->volumes) {
     check_active_volume(volume);

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "cluster/pending_parents.h"
+#include "cluster/reassignments.h"
 #include "cluster/volume_directories.h"
 #include "storage/support/memory_disk.h"
 
@@ -18,6 +19,38 @@ TEST(VolumeMapTest, NormalizesPathsAndRejectsInvalidOnes) {
        std::vector<std::string>{"", "/", "/a/..", "/\xff", std::string(256, 'a')}) {
     EXPECT_FALSE(normalize_volume_path(path)) << path;
   }
+}
+
+TEST(VolumeMapTest, ALaterReassignmentTakesAVolumeFromItsFormerGroup) {
+  const auto store = LogStore::open(std::make_shared<MemoryDisk>(), make_stepped_options()).value();
+  const VolumeMap snapshot{
+      .volumes = {{.path = "/a", .group = "east", .state = VolumeState::kActive}}};
+  VolumeMap current{.volumes = {{.path = "/a", .group = "west"}},
+                    .lost_volumes = {{"/a", {.group = "west", .former_groups = {{"east", true}}}}}};
+  current.record_reassignment("/a", /*time_microseconds=*/100);
+  EXPECT_NE(store_reassignments(*store, current, "main"), 0);
+  EXPECT_EQ(store_reassignments(*store, current, "main"), 0);
+
+  VolumeMap map = snapshot;
+  restore_reassignments(*store, map, "other");
+  EXPECT_EQ(map, snapshot);
+  restore_reassignments(*store, map, "main");
+  EXPECT_THAT(map.volumes, testing::IsEmpty());
+  EXPECT_EQ(map.lost_volumes.at("/a").group, "west");
+  EXPECT_THAT(map.list_serving_former_groups("/a"), testing::ElementsAre("east"));
+
+  // As after a write by release 0.5.0.
+  map = current;
+  map.reassignments.clear();
+  restore_reassignments(*store, map, "main");
+  EXPECT_EQ(map, current);
+
+  // The volume returns to east, by a clock that is behind.
+  map.lost_volumes.at("/a").reassign_volume("east");
+  map.volumes = snapshot.volumes;
+  map.record_reassignment("/a", /*time_microseconds=*/50);
+  restore_reassignments(*store, map, "main");
+  EXPECT_EQ(map.volumes, snapshot.volumes);
 }
 
 TEST(VolumeMapTest, RejectsUnknownGroupsAndOverlappingVolumes) {

@@ -399,6 +399,16 @@ struct ParentsVersionRow {
   uint64_t version = 0;
 };
 
+/// See cluster/reassignments.h. The key is a hash of `root_group` and `path`.
+struct ReassignmentRow {
+  static constexpr MetadataTable kTable{96};
+
+  std::string root_group;
+  std::string path;
+  std::string group;
+  uint64_t version = 0;
+};
+
 /// See cluster/stored_rules.h. The key is the publication's time.
 struct UnsharedRulesRow {
   static constexpr MetadataTable kTable{105};
@@ -440,15 +450,14 @@ struct UndelegatedFileRow {
   static constexpr MetadataTable kTable{27};
 };
 
-using RecordRows =
-    std::tuple<CallRecord, ClientRow, ClientFileRow, UnsharedRulesRow, UnsharedRulesPartRow,
-               ParentPeriodRow, GraceRow, RestoreMarkRow, LastPathRow, StalePageRow,
-               KernelClientRow, LockUsersRecordedRow, ImportedFenceRow, KernelHostRow,
-               KernelBootRow, KernelMountRow, FormerHostFenceRow, HostListRow, ListedHostRow,
-               DowngradeRow, ChangingClientRow, PendingChangeRow, AuditEventRow, WitnessRow,
-               VisitorRow, ReservedFileRow, SparseFileRow, AllocationChunkRow, UncountedFilesRow,
-               TreeQuotaRow, UserQuotaRow, SnapshotScheduleRow, WildcardRow, CoveredFileRow,
-               DeletionPathRow, DeletedFileRow, UndelegatedFileRow, LeasedDirectoriesRow,
-               SnapshotRetentionRow, RetentionClockRow, PeerVolumeRow, ParentsVersionRow>;
+using RecordRows = std::tuple<
+    CallRecord, ClientRow, ClientFileRow, UnsharedRulesRow, UnsharedRulesPartRow, ParentPeriodRow,
+    GraceRow, RestoreMarkRow, LastPathRow, StalePageRow, KernelClientRow, LockUsersRecordedRow,
+    ImportedFenceRow, KernelHostRow, KernelBootRow, KernelMountRow, FormerHostFenceRow, HostListRow,
+    ListedHostRow, DowngradeRow, ChangingClientRow, PendingChangeRow, AuditEventRow, WitnessRow,
+    VisitorRow, ReservedFileRow, SparseFileRow, AllocationChunkRow, UncountedFilesRow, TreeQuotaRow,
+    UserQuotaRow, SnapshotScheduleRow, WildcardRow, CoveredFileRow, DeletionPathRow, DeletedFileRow,
+    UndelegatedFileRow, LeasedDirectoriesRow, SnapshotRetentionRow, RetentionClockRow,
+    PeerVolumeRow, ParentsVersionRow, ReassignmentRow>;
 
 }  // namespace rangefs

@@ -4,6 +4,7 @@
 /ledgers is reassigned from east to west, where a client stably writes and locks /ledgers/ledger.
 etcd is then restored, and the groups are restarted without their keys, as docs/replication.md says.
 A new client reads east's abandoned file and gets the lock, and `cluster status` succeeds.
+In the end, add-volume with west must bring its file back.
 
 With --control the snapshot is taken after the reassignment.
 """
@@ -51,9 +52,12 @@ def check_assignment(cluster):
     contents = reader.try_source(source, 30)
     lock_result = reader.try_source("lock = file.lock(0, 4096, timeout=0)", 5)
     status = cluster.run_cluster_command("status")
+    if contents != "b'east'":
+        cluster.add_volume("/ledgers", "west")
+        contents = cluster.start_agent("later").try_source(source, 60)
     return (
-        contents != "b'east'",
-        "the read does not return the abandoned file",
+        contents == "b'west'",
+        "no read returns the abandoned file, and west's file is kept",
         f"read: {contents}; second lock: {'granted' if lock_result == 'None' else lock_result}; "
         f"cluster status exits with {status.returncode}",
     )
