@@ -108,9 +108,10 @@ void SharedRules::exchange_copy_reports(const std::string& own_rules) {
     const auto entry = etcd_.get_entry(kCopyKeyPrefix + options_.group).value_or(std::nullopt);
     if (entry && entry->value == std::to_string(own.time_us)) copied_time_us = own.time_us;
   }
-  const bool is_copied =
-      !saved_.is_publisher || (copied_time_us == own.time_us && own.rules == own_rules);
   const std::lock_guard lock{mutex_};
+  const bool is_copied =
+      own.time_us >= replicated_.time_us &&
+      (!saved_.is_publisher || (copied_time_us == own.time_us && own.rules == own_rules));
   copied_rules_ = is_copied ? std::optional{own_rules} : std::nullopt;
   copy_changed_.notify_all();
 }
@@ -187,7 +188,8 @@ void SharedRules::replicate_own_rules(const std::string& own_rules) {
       !store_publication(*store_, latest)) {
     return;
   }
-  stored_ = latest;
+  replicated_ = stored_ = latest;
+  copied_rules_.reset();
   next_own_rules_ = own_rules;
   const auto is_committed = std::make_shared<std::promise<void>>();
   const std::future<void> future = is_committed->get_future();
@@ -226,6 +228,10 @@ std::string SharedRules::begin_update() {
   std::string own_rules = options_.get_own_rules();
   if (next_own_rules_ == own_rules) next_own_rules_.reset();
   own_rules = next_own_rules_.value_or(own_rules);
+  if (replicated_.time_us > known_.own_group.time_us) {
+    known_.own_group = replicated_;
+    known_.is_publisher = true;
+  }
   if (stored_.time_us > known_.own_group.time_us) known_.own_group = stored_;
   // Even an exchange that fails can replace the copied rules in etcd.
   if (copied_rules_ != own_rules) copied_rules_.reset();

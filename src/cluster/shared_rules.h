@@ -109,6 +109,9 @@ class SharedRules {
   bool is_update_outdated_ = false;  ///< It began before `confirm_rules` failed. Under `mutex_`.
   RecoveryStore* store_ = nullptr;   ///< Under `mutex_`.
   RulePublication stored_;           ///< The latest one in `store_`. Under `mutex_`.
+  /// The latest from `replicate_own_rules`. A successor can publish it, so it outlives `store_`.
+  /// Under `mutex_`.
+  RulePublication replicated_;
   /// `known_` as of the last update. Under `mutex_`.
   SavedRules last_known_;
   /// From `replicate_own_rules` until `get_own_rules` returns them. Under `mutex_`.

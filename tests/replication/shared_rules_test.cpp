@@ -1,10 +1,14 @@
 // Client rules that one member of a group has, through failovers and the loss of etcd's data.
 
+#include "cluster/shared_rules.h"
+
 #include <gmock/gmock.h>
 #include <httplib.h>
 #include <rangefs/client.h>
 
+#include "cluster/stored_rules.h"
 #include "replication/test_group.h"
+#include "storage/log_store.h"
 
 namespace rangefs {
 namespace {
@@ -118,6 +122,41 @@ TEST_F(SharedRulesTest, OfAStandbyApplyOnAPrimaryWithoutRules) {
   load_rules("[[client]]\nnetwork = '127.0.0.1'\npaths = '/public'");
   ASSERT_TRUE(wait_until([&] { return !open_file("/payroll"); }));
   expect_refusals();
+}
+
+TEST(RuleCopyTest, RevertedRulesAreCopiedAgainAfterAHandover) {
+  const TestEtcd etcd;
+  const EtcdOptions etcd_options{.endpoints = {"http://" + etcd.get_address()}};
+  const std::array<TemporaryDirectory, 3> directories;
+  const auto store = LogStore::open(directories[2].get_path("store")).value();
+  std::atomic<const char*> own_rules = "narrow";
+  std::atomic<bool> is_primary = true;
+  SharedRules publisher{{etcd_options, "main", "main", "a", directories[0].get_path(),
+                         [&] { return own_rules.load(); }, [&] { return is_primary.load(); },
+                         [](const std::string&) {}},
+                        {}};
+  const SharedRules standby{{etcd_options, "main", "main", "b", directories[1].get_path(),
+                             [] { return ""; }, [] { return false; }, [](const std::string&) {}},
+                            {}};
+  const auto apply_rules = [&](const char* rules) {
+    publisher.replicate_own_rules(rules);
+    own_rules = rules;
+  };
+  const auto wait_for_copy = [&] {
+    return wait_until([&] { return publisher.wait_until_copied().has_value(); });
+  };
+  publisher.attach_store(*store);
+  ASSERT_TRUE(wait_for_copy());  // Ends just after an exchange with etcd.
+  apply_rules("wide");
+  is_primary = false;
+  publisher.detach_store();
+  apply_rules("narrow");
+
+  ASSERT_TRUE(wait_for_copy());
+  const auto entry = EtcdClient{etcd_options, kTestTimeout}.get_entry("/client-rules/main").value();
+  const RulePublication published = decode_publication(entry.value().value).value();
+  EXPECT_EQ(published.rules, "narrow");
+  EXPECT_GT(published.time_us, find_stored_publication(*store).time_us);
 }
 
 }  // namespace
