@@ -62,11 +62,15 @@ std::vector<ParentPeriod> update_parent_history(LogStore& store, const VolumePar
       store.erase_row<ParentPeriodRow>(key);
     }
   }
+  // The first known permissions also apply to the snapshots that predate the history.
+  const bool has_history = store.find_row<ParentHistoryRow>({}).has_value();
+  const LogPosition start_position = has_history ? end_position + 1 : 0;
   for (const auto& [directory_id, security] : new_parents) {
-    const ParentPeriodRow row{directory_id, end_position + 1, kOpenEnd, {security}};
+    const ParentPeriodRow row{directory_id, start_position, kOpenEnd, {security}};
     store.put_row({++last_serial}, row);
     add_period(row);
   }
+  if (is_complete && !has_history) store.put_row({}, ParentHistoryRow{});
   return periods;
 }
 

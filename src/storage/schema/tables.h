@@ -392,6 +392,11 @@ struct ParentPeriodRow {
   StoredSecurity security;
 };
 
+/// The ParentPeriodRows have been complete once. There is one row.
+struct ParentHistoryRow {
+  static constexpr MetadataTable kTable{97};
+};
+
 /// The highest `VolumeMap::parents_version` that this group has applied. There is one row.
 struct ParentsVersionRow {
   static constexpr MetadataTable kTable{106};
@@ -458,6 +463,6 @@ using RecordRows = std::tuple<
     VisitorRow, ReservedFileRow, SparseFileRow, AllocationChunkRow, UncountedFilesRow, TreeQuotaRow,
     UserQuotaRow, SnapshotScheduleRow, WildcardRow, CoveredFileRow, DeletionPathRow, DeletedFileRow,
     UndelegatedFileRow, LeasedDirectoriesRow, SnapshotRetentionRow, RetentionClockRow,
-    PeerVolumeRow, ParentsVersionRow, ReassignmentRow>;
+    PeerVolumeRow, ParentsVersionRow, ReassignmentRow, ParentHistoryRow>;
 
 }  // namespace rangefs

@@ -1,0 +1,13 @@
+# The snapshots of 0.5.0 ignored the permissions above a volume (85.1)
+
+**Found by** a model tester of upgrades.
+
+**Symptom.** After the upgrade, a private parent was opened. Every user then read a deleted file from a snapshot that 0.5.0 had taken.
+
+**Cause.** A store's first period of those permissions began at the upgrade, so none covered the earlier snapshots.
+
+**Fix.** Until a store has recorded a complete set of them once (table 97), its periods start at position 0.
+
+**Cost.** Those snapshots have the parents' permissions of the upgrade, because 0.5.0 did not record the ones of their own time.
+
+**Test.** `cluster/upgraded_snapshot_ignores_parent_mode`
