@@ -623,6 +623,45 @@ TEST_P(GroupMemberTest, AnOldImageWaitsForAVoterThatIsNoLongerConfigured) {
   EXPECT_LT(group_.measure_write_stall(), 4s);
 }
 
+TEST_P(GroupMemberTest, AStandbyThatHasForgottenANewMemberDoesNotRejoinWithoutEtcd) {
+  for (Node& node : group_.nodes) {
+    group_.crash_node(node);
+    node.unconfigured_members = {"c"};
+  }
+  for (Node* node : {&primary_, &standby_}) group_.start_node(*node);
+  group_.etcd_state.reset();
+  ASSERT_LT(group_.measure_write_stall(), 5s);
+  Node& standby = group_.find_serving_node() == &primary_ ? standby_ : primary_;
+  const auto restart_standby = [&](std::set<std::string> unconfigured_members) {
+    group_.crash_node(standby);
+    standby.unconfigured_members = std::move(unconfigured_members);
+    group_.start_node(standby);
+    return group_.measure_write_stall();
+  };
+  ASSERT_LT(restart_standby({}), 3s);
+  group_.run_for(5s);
+  group_.cut_links = {{"a", "etcd"}, {"b", "etcd"}};
+  EXPECT_EQ(restart_standby({"c"}), kNever);
+
+  group_.cut_links.clear();
+  group_.run_for(5s);
+  group_.cut_links = {{"a", "etcd"}, {"b", "etcd"}};
+  EXPECT_LT(restart_standby({"c"}), 3s);
+}
+
+TEST_P(GroupMemberTest, AStepOfTheStandbysClocksDoesNotEndTheirPromises) {
+  for (const char* name : {"b", "c"}) group_.cut_links.insert({{"a", name}, {name, "a"}});
+  group_.cut_links.insert({"a", "etcd"});
+  group_.run_for(10ms);
+  for (Node* node : {&standby_, &other_standby_}) {
+    node->clock_offset += 1h;
+    node->member->record_clock_step(1h);
+  }
+  group_.run_for(3s);
+  EXPECT_EQ(group_.violation, "");
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
 TEST_P(GroupMemberTest, MembersFollowAPrimaryThatIsNoLongerConfigured) {
   for (Node* node : {&standby_, &other_standby_}) {
     group_.crash_node(*node);

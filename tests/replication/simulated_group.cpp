@@ -84,7 +84,8 @@ void SimulatedGroup::step_down(Node& node, const std::string& successor) {
 
 TimePoint SimulatedGroup::get_local_time(const Node& node) const {
   return TimePoint{node.name[0] * 1h +
-                   std::chrono::duration_cast<Duration>(now_ * node.clock_rate)};
+                   std::chrono::duration_cast<Duration>(now_ * node.clock_rate) +
+                   node.clock_offset};
 }
 
 Duration SimulatedGroup::draw_delay() {

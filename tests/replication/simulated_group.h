@@ -40,6 +40,7 @@ class SimulatedGroup {
     std::optional<bool> commits_on_all;
     std::set<std::string> unconfigured_members;  ///< Likewise.
     double clock_rate = 1;
+    Duration clock_offset{};
     Duration send_delay{};     ///< Added to each message to another node.
     Duration sync_duration{};  ///< Added to each sync of the log.
     Duration sync_end_time{};

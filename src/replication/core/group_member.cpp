@@ -141,7 +141,11 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
                       .holds_lease = may_serve() && now < get_lease_deadline(),
                       .is_state_confirmed = view_.is_state_confirmed,
                       .final_commit = view_.final_commit,
-                      .progress = view_.progress};
+                      .progress = view_.progress,
+                      .configured_members = view_.options.members};
+  for (const auto& member : view_.unlisted_members) {
+    heartbeat.unlisted_members.push_back(member.first);
+  }
   promise_.fill_heartbeat(heartbeat);
   if (primary_) {
     primary_->standbys.record_sent_heartbeats(now);
@@ -205,6 +209,9 @@ void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
     link.round_trip = std::max(now - heartbeat.echo_time - heartbeat.echo_delay, Duration{});
   }
   latest = heartbeat;
+  for (const std::string& name : heartbeat.configured_members) {
+    if (!view_.is_configured(name)) view_.unlisted_members[name] = false;
+  }
   if (heartbeat.state) adopt_state(*heartbeat.state, now);
   if (view_.state) confirm_state_by_peers(now);
   if (view_.state && heartbeat.state && heartbeat.state->store_id == view_.state->store_id) {
@@ -259,20 +266,39 @@ void GroupMember::receive_exit_notice(const ExitNotice& notice, TimePoint now) {
 }
 
 // Without etcd, all the other members together know every epoch that has begun, unless one of them
-// has restarted too.
+// has restarted too, or knows of a member that this one does not ask.
 void GroupMember::confirm_state_by_peers(TimePoint now) {
-  view_.is_state_confirmed |= std::ranges::all_of(view_.members, [&](const auto& name) {
+  if (view_.is_state_confirmed) return;
+  const auto is_member = [&](const std::string& name) { return view_.is_member(name); };
+  view_.is_state_confirmed = std::ranges::all_of(view_.members, [&](const auto& name) {
     const Heartbeat* peer = find_reachable_peer(name, now);
-    return name == view_.options.name || (peer != nullptr && peer->is_state_confirmed &&
-                                          peer->state && peer->state->epoch <= view_.state->epoch);
+    return name == view_.options.name ||
+           (peer != nullptr && peer->is_state_confirmed && peer->state &&
+            peer->state->epoch <= view_.state->epoch &&
+            std::ranges::all_of(peer->configured_members, is_member) &&
+            std::ranges::all_of(peer->unlisted_members, is_member));
   });
+}
+
+// The second request has begun after the last process with that name in its configuration has
+// ended, so its answer has every epoch in which that process committed.
+void GroupMember::expire_unlisted_members() {
+  std::erase_if(view_.unlisted_members, [](const auto& member) { return member.second; });
+  for (auto& member : view_.unlisted_members) {
+    member.second = std::ranges::none_of(view_.peers, [&](const auto& peer) {
+      return view_.is_member(peer.first) &&
+             std::ranges::count(peer.second.configured_members, member.first) > 0;
+    });
+  }
 }
 
 void GroupMember::receive_etcd_reply(const EtcdReply& reply, TimePoint now) {
   view_.etcd.receive_reply(reply, view_.state.has_value(), now);
   if (primary_ && reply.is_without_effect) primary_->commits.withdraw_last_proposal();
   view_.is_state_confirmed |= view_.etcd.is_available();
-  if (view_.etcd.is_available() && reply.state) adopt_state(*reply.state, now);
+  if (!view_.etcd.is_available() || !reply.state) return;
+  adopt_state(*reply.state, now);
+  expire_unlisted_members();
 }
 
 void GroupMember::adopt_state(const GroupState& state, TimePoint now) {

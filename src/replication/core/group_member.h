@@ -73,6 +73,9 @@ class GroupMember {
   /// This process has not run for a while, although its clock does not show that. See
   /// `GroupView::suspension_time`.
   void record_suspension(TimePoint now);
+  /// The clock has jumped forward by `step`, which may or may not have passed. Call it before any
+  /// other mutator gets a later time.
+  void record_clock_step(Duration step) { promise_.record_clock_step(step); }
   /// Following the primary would discard entries that may be committed. Lasts until a restart.
   void record_conflicting_log() { view_.has_conflicting_log = true; }
   /// The driver records each interval of its timer here.
@@ -214,6 +217,8 @@ class GroupMember {
   void update_progress();
   void adopt_state(const GroupState& state, TimePoint now);
   void confirm_state_by_peers(TimePoint now);
+  /// Call it after each answer of etcd.
+  void expire_unlisted_members();
   [[nodiscard]] std::vector<Heartbeat> make_heartbeats(TimePoint now);
   void promote(TimePoint now);
   void release_epoch(const std::string& successor, TimePoint now);

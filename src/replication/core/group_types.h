@@ -179,7 +179,10 @@ struct Heartbeat {
   bool is_service_starting = false;
   GroupProgress progress;      ///< Of the store on `disk`.
   std::string sender_address;  ///< For a recipient whose configuration lacks the sender.
-  HandoverRecord handover;     ///< From a member that has just handed over.
+  std::vector<std::string> configured_members;
+  /// Those that the sender has seen only in its peers' configurations. See GroupView.
+  std::vector<std::string> unlisted_members;
+  HandoverRecord handover;  ///< From a member that has just handed over.
 };
 
 /// The process `process_id` has served as the primary of `epoch`, and will never again reply or

@@ -21,6 +21,9 @@ struct GroupView {
   /// The configured members, and the other voters of `state`. Configurations differ while members
   /// are added or removed, and a voter's copy counts until `state` drops it.
   std::vector<std::string> members;
+  /// The names that only peers have configured. Such a member can know of an epoch that none of
+  /// `members` remembers. True once a read of etcd has ended while no peer had that name any more.
+  std::map<std::string, bool> unlisted_members;
   GroupProgress progress;
   DiskState disk;
   std::optional<GroupState> state;

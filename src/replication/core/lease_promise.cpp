@@ -72,6 +72,13 @@ void LeasePromise::release_epoch(const GroupView& view, const std::string& succe
   postpone_election(now + view.options.timing.lease);  // Lets the other members claim first.
 }
 
+void LeasePromise::record_clock_step(Duration step) {
+  election_not_before_ += step;
+  claim_not_before_ += step;
+  if (promise_expiry_) *promise_expiry_ += step;
+  if (previous_lease_expiry_) *previous_lease_expiry_ += step;
+}
+
 void LeasePromise::run_timers(const GroupView& view, TimePoint now) {
   expire_previous_lease(view, now);
   if (!promised_epoch_ && view.is_state_usable()) promised_epoch_ = view.state->epoch;

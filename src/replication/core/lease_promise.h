@@ -20,6 +20,8 @@ class LeasePromise {
   void begin_epoch(const GroupView& view, const GroupState& state, TimePoint now);
   /// Gives up the current epoch. Precondition: no primary up to that epoch can reply or commit.
   void release_epoch(const GroupView& view, const std::string& successor, TimePoint now);
+  /// Keeps the promises for their remaining time, although the clock has jumped forward by `step`.
+  void record_clock_step(Duration step);
   /// Notices the end of the promise. Call it after the other mutators.
   void run_timers(const GroupView& view, TimePoint now);
   /// Sets the fields about leases and releases.

@@ -42,7 +42,7 @@ Coordinator::Coordinator(const GroupConfig& config, std::string name, const Repl
       process_counter_(config.get_process_key(name_), process_id_),
       member_(make_member_options(config, name_, process_id_, previous_lease,
                                   disk.get_recorded_progress()),
-              BootClock::now()),
+              PauseAwareClock::now()),
       etcd_probe_client_(config.etcd, config.get_state_key(), config.timing.standby_timeout) {
   const DiskState state = disk_.get_state();
   member_list_ = {false, state.store_id, state.tail.epoch, config_.list_nfs_addresses()};
@@ -169,7 +169,8 @@ void Coordinator::stop() {
 
 void Coordinator::update_member(Action action) {
   const std::lock_guard lock(mutex_);
-  const TimePoint now = BootClock::now();
+  const auto [now, uncounted_time] = PauseAwareClock::read_clock();
+  member_.record_clock_step(uncounted_time - std::exchange(uncounted_time_, uncounted_time));
   action(member_, now);
   DiskState disk = disk_.get_state();
   disk.received_commit_position = received_commit_position_;
@@ -249,7 +250,7 @@ std::optional<CommitPositions> Coordinator::record_acknowledgement(Epoch epoch,
                                                                    LogPosition position) {
   const std::lock_guard lock(mutex_);
   const bool was_serving = member_.may_serve();
-  member_.record_acknowledgement(epoch, replica, position, BootClock::now());
+  member_.record_acknowledgement(epoch, replica, position, PauseAwareClock::now());
   if (!was_serving) member_condition_.notify_all();
   return epoch == primary_epoch_ ? take_commit_positions() : std::nullopt;
 }
@@ -276,7 +277,7 @@ void Coordinator::record_reply(size_t byte_count) {
 
 bool Coordinator::record_local_position(Epoch epoch, LogPosition position) {
   const std::lock_guard lock(mutex_);
-  member_.record_local_position(epoch, position, BootClock::now());
+  member_.record_local_position(epoch, position, PauseAwareClock::now());
   publish_commit();
   return member_.get_state()->is_single_copy;
 }
@@ -505,7 +506,7 @@ void Coordinator::record_service_start(Epoch epoch) {
 void Coordinator::announce_handover(HandoverRecord record) {
   const std::lock_guard lock(mutex_);
   own_handover_ = std::move(record);
-  own_handover_expiry_ = BootClock::now() + 3 * config_.timing.get_stall_timeout();
+  own_handover_expiry_ = PauseAwareClock::now() + 3 * config_.timing.get_stall_timeout();
 }
 
 std::vector<int64_t> Coordinator::get_predecessor_rule_times() {
@@ -528,7 +529,7 @@ void Coordinator::report_catch_up(const std::string& member, const SnapshotProgr
 
 GroupStatus Coordinator::get_status() {
   const std::lock_guard lock(mutex_);
-  const TimePoint now = BootClock::now();
+  const TimePoint now = PauseAwareClock::now();
   const GroupState state = member_.get_state().value_or(GroupState{});
   const DiskState own_disk = disk_.get_state();
   GroupStatus status{

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/pause_aware_clock.h"
 #include "replication/core/group_member.h"
 #include "replication/driver/exit_watch.h"
 #include "replication/membership/group_state_client.h"
@@ -52,7 +53,7 @@ struct GroupStatus {
   std::vector<MemberStatus> members;
 };
 
-/// Drives a GroupMember with the clock, etcd and the peer network. Thread-safe.
+/// Drives a GroupMember with PauseAwareClock, etcd and the peer network. Thread-safe.
 class Coordinator {
  public:
   using Action = absl::FunctionRef<void(GroupMember&, TimePoint now)>;
@@ -116,7 +117,7 @@ class Coordinator {
   [[nodiscard]] bool may_reply(Epoch epoch) const {
     // The deadline is loaded first: a later epoch is published before its deadline.
     const TimePoint deadline = lease_deadline_.load();
-    return primary_epoch_.load() == epoch && BootClock::now() < deadline &&
+    return primary_epoch_.load() == epoch && PauseAwareClock::now() < deadline &&
            !exit_watch_.is_fenced();
   }
 
@@ -182,6 +183,7 @@ class Coordinator {
   std::condition_variable_any member_condition_;
   std::condition_variable_any etcd_condition_;
   GroupMember member_;
+  Duration uncounted_time_{};  ///< The steps of the clock that `member_` knows of.
   PeerNetwork* network_ = nullptr;
   LogStore* primary_store_ = nullptr;
   Epoch service_epoch_ = 0;

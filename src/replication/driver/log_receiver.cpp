@@ -197,7 +197,7 @@ IoResult<> LogReceiver::receive_streams(const Role& role, const std::stop_token&
     // of its replacement.
     if (!coordinator.wait_until(
             stop_token, timing.get_stall_timeout(), [&](const GroupMember& member) {
-              return member.find_reachable_peer(role.primary, BootClock::now()) != nullptr;
+              return member.find_reachable_peer(role.primary, PauseAwareClock::now()) != nullptr;
             })) {
       continue;
     }

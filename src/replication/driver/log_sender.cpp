@@ -37,7 +37,7 @@ void LogSender::update_pool_limit() {
     if (!member.get_state()) return true;
     for (const Replica& replica : member.get_state()->in_sync) {
       if (replica.name == member.get_state()->primary) continue;
-      const Heartbeat* peer = member.find_reachable_peer(replica.name, BootClock::now());
+      const Heartbeat* peer = member.find_reachable_peer(replica.name, PauseAwareClock::now());
       const DiskState disk = peer != nullptr ? peer->disk : DiskState{};
       limit_bytes =
           std::max(limit_bytes.value_or(0), disk.is_pool_stalled ? 0 : disk.pool_capacity_bytes);
@@ -103,7 +103,7 @@ void LogSender::serve_standby(const std::shared_ptr<Channel>& channel, const Hel
   const auto is_same_standby = [&](const Subscriber& other) { return other.replica.name == name; };
   // Heartbeats go to the member's address, so they tell it from a replaced machine of that name.
   if (!coordinator_.wait_until({}, timing_.standby_timeout, [&](const GroupMember& member) {
-        const Heartbeat* peer = member.find_reachable_peer(name, BootClock::now());
+        const Heartbeat* peer = member.find_reachable_peer(name, PauseAwareClock::now());
         return peer != nullptr && peer->disk.disk_id == hello.sender.disk_id;
       })) {
     return;

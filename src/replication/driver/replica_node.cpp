@@ -120,6 +120,7 @@ void ReplicaNode::stop() {
   disk_->set_repair_source({});
   coordinator_->stop();
   network_.reset();
+  network_stop_source_.request_stop();
 }
 
 IoResult<std::shared_ptr<StoreSlot::Reference>> ReplicaNode::acquire_current_store() {
@@ -160,18 +161,19 @@ IoResult<> ReplicaNode::wait_for_commit(LogPosition position, const std::stop_to
 
 bool ReplicaNode::is_group_serving() {
   return coordinator_->wait_until({}, {}, [](const GroupMember& member) {
-    return member.is_primary_serving(BootClock::now());
+    return member.is_primary_serving(PauseAwareClock::now());
   });
 }
 
 IoResult<> ReplicaNode::wait_for_acknowledged_entries() {
-  const TimePoint start_time = BootClock::now();
+  const TimePoint start_time = PauseAwareClock::now();
   std::optional<LogPosition> position;
   if (coordinator_->wait_until(
           {}, 3 * config_.timing.get_stall_timeout(), [&](const GroupMember& member) {
-            if (!position) position = member.find_primary_position(start_time, BootClock::now());
+            if (!position)
+              position = member.find_primary_position(start_time, PauseAwareClock::now());
             return (coordinator_->has_started_service(member) &&
-                    BootClock::now() < member.get_lease_deadline()) ||
+                    PauseAwareClock::now() < member.get_lease_deadline()) ||
                    (position && disk_->get_state().durable_position >= *position);
           })) {
     return {};
@@ -343,10 +345,16 @@ tl::expected<std::string, std::string> ReplicaNode::switch_over(const std::strin
   RANGEFS_RETURN_IF_ERROR(hand_over(successor));
   std::string primary;
   const Duration timeout = config_.timing.disk_timeout + 3 * config_.timing.get_stall_timeout();
-  if (!coordinator_->wait_until({}, timeout, [&](const GroupMember& member) {
+  const std::stop_token stop_token = network_stop_source_.get_token();
+  if (!coordinator_->wait_until(stop_token, timeout, [&](const GroupMember& member) {
         primary = member.get_state()->primary;
-        return member.is_primary_serving(BootClock::now());
+        return member.is_primary_serving(PauseAwareClock::now());
       })) {
+    if (stop_token.stop_requested()) {
+      return tl::make_unexpected(
+          fmt::format("{} has handed over to {}, and was stopped before it saw that member serve",
+                      name_, primary));
+    }
     return tl::make_unexpected(fmt::format("{} stepped down, but no member serves after {} ms",
                                            name_, timeout / std::chrono::milliseconds{1}));
   }

@@ -110,6 +110,7 @@ class ReplicaNode {
   std::shared_ptr<LogSender> sender_;
   std::string successor_;
   std::atomic<bool> is_stopping_ = false;
+  std::stop_source network_stop_source_;  ///< Stopped once no heartbeat can arrive.
   std::jthread role_thread_;
   std::jthread record_thread_;
 };

@@ -82,7 +82,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(
     state, disk, is_primary, is_etcd_available, lease_epoch, lease_expiry, released_epoch,
     successor, protocol_version, nfs_addresses, echo_delay, peer_round_trip, stall_fraction,
     slow_members, loss_fraction, is_disk_verified, holds_lease, echo_sequence, is_promising,
-    is_state_confirmed, final_commit, lags, progress, sender_address, is_service_starting, handover)
+    is_state_confirmed, final_commit, lags, progress, sender_address, is_service_starting, handover,
+    configured_members, unlisted_members)
 
 namespace {
 
