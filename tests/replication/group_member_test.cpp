@@ -835,6 +835,58 @@ TEST_P(GroupMemberTest, AMemoryImageOfOneOfTwoVotersWaitsForTheOther) {
   }
 }
 
+TEST_P(CommitOnAllTest, AMemoryImageOfThePrimaryDoesNotServeWithRestartedStandbys) {
+  group_.run_for(40s);
+  const GroupMember old_memory = *primary_.member;
+  SimulatedGroup::Disk old_image = primary_.disk;
+  old_image.is_old_image = true;
+  ASSERT_LT(group_.measure_write_stall(), 200ms);
+  group_.entries_per_tick = 0;
+  for (Node* node : {&standby_, &other_standby_}) group_.crash_node(*node);
+  primary_.is_paused = true;
+  group_.run_for(2s);
+  *primary_.member = old_memory;
+  primary_.disk = old_image;
+  primary_.is_paused = false;
+  for (Node* node : {&standby_, &other_standby_}) group_.start_node(*node);
+  group_.run_for(3s);
+  EXPECT_TRUE(primary_.member->is_process_rolled_back());
+  group_.crash_node(primary_);
+  group_.start_node(primary_);
+  group_.entries_per_tick = 1;
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
+TEST_P(CommitOnMajorityTest, AMemoryImageDoesNotServeWithAVoterThatWasCutOff) {
+  for (const bool is_primary : {false, true}) {
+    SCOPED_TRACE(is_primary);
+    SimulatedGroup group(std::get<0>(GetParam()), 3);
+    group.run_for(5s);
+    Node& restored = group.nodes[is_primary ? 0 : 1];
+    Node& partner = group.nodes[is_primary ? 1 : 0];
+    group.cut_links = {{"a", "etcd"}, {"b", "etcd"}};
+    group.run_for(5s);
+    group.cut_links.insert({{"a", "c"}, {"c", "a"}, {"b", "c"}, {"c", "b"}});
+    group.run_for(1s);
+    const GroupMember old_memory = *restored.member;
+    SimulatedGroup::Disk old_image = restored.disk;
+    old_image.is_old_image = true;
+    ASSERT_LT(group.measure_write_stall(), 200ms);
+    group.crash_node(partner);
+    restored.is_paused = true;
+    group.run_for(2s);
+    *restored.member = old_memory;
+    restored.disk = old_image;
+    restored.is_paused = false;
+    group.cut_links.clear();
+    EXPECT_EQ(group.measure_write_stall(), kNever);
+    if (is_primary) group.crash_node(restored);
+    for (Node& node : group.nodes) group.start_node(node);
+    EXPECT_LT(group.measure_write_stall(), 3s);
+    EXPECT_EQ(group.violation, "");
+  }
+}
+
 TEST_P(GroupMemberTest, ASuspendedStandbyTakesOverAloneOnceItHasCaughtUp) {
   group_.crash_node(other_standby_);
   group_.run_for(1s);

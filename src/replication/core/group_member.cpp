@@ -12,17 +12,18 @@
 namespace rangefs {
 namespace {
 
-/// Whether a stall from `start_time` to `now` may hide commits. After the other voters have gone
-/// silent, one of them would first have to return. A busy host's stall must not stop that group.
-bool is_suspension(const GroupView& view, TimePoint start_time, TimePoint now) {
-  const GroupTiming& timing = view.options.timing;
-  if (!view.state || now - start_time <= timing.get_stall_timeout()) return false;
-  return now - start_time > timing.disk_timeout ||
-         std::ranges::any_of(view.state->in_sync, [&](const Replica& voter) {
-           const auto link = view.links.find(voter.name);
-           return link != view.links.end() &&
-                  link->second.receive_time > start_time - timing.standby_timeout / 2;
-         });
+/// The other voters that had gone silent by `time`.
+std::set<std::string> list_silent_voters(const GroupView& view, TimePoint time) {
+  std::set<std::string> names;
+  for (const Replica& voter : view.state->in_sync) {
+    const auto link = view.links.find(voter.name);
+    if (voter.name != view.options.name &&
+        (link == view.links.end() ||
+         link->second.receive_time <= time - view.options.timing.standby_timeout / 2)) {
+      names.insert(voter.name);
+    }
+  }
+  return names;
 }
 
 }  // namespace
@@ -44,7 +45,7 @@ GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
   if (is_process_rolled_back_) return {};
   const GroupTiming& timing = view_.options.timing;
   if (now - timer_run_time_ > timing.standby_timeout / 2) view_.resume_time = now;
-  if (is_suspension(view_, timer_run_time_, now)) record_suspension(now);
+  detect_suspension(now);
   if (primary_) {
     primary_->standbys.record_timer_delay(now - timer_run_time_ - timing.get_timer_interval(), now);
   }
@@ -55,6 +56,12 @@ GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
   };
   const auto previous_vote = get_vote();
   update_disk(disk, now);
+  // Only this process writes entries of its epoch. A voter that has restarted has forgotten its
+  // later heartbeats, but not those.
+  if (primary_ && view_.disk.is_ready && view_.has_voter_ahead(now)) {
+    record_process_rollback();
+    return {};
+  }
   promise_.run_timers(view_, now);
   if (get_vote() != previous_vote) next_heartbeat_time_ = now;
 
@@ -81,6 +88,27 @@ GroupEffects GroupMember::run_timers(const DiskState& disk, TimePoint now) {
   return effects;
 }
 
+// After the other voters have gone silent, one of them would have to return before any commit. A
+// busy host's stall must not stop that group.
+void GroupMember::detect_suspension(TimePoint now) {
+  const GroupTiming& timing = view_.options.timing;
+  const Duration stall_duration = now - timer_run_time_;
+  if (!view_.state || stall_duration <= timing.get_stall_timeout()) return;
+  std::set<std::string> silent_voters = list_silent_voters(view_, timer_run_time_);
+  const bool has_contact = std::ranges::any_of(view_.state->in_sync, [&](const Replica& voter) {
+    return voter.name != view_.options.name && !silent_voters.contains(voter.name);
+  });
+  if (has_contact && view_.state->commits_on_majority && !view_.suspension_time) {
+    view_.cut_off_voters = std::move(silent_voters);
+  }
+  if (has_contact || stall_duration > timing.disk_timeout) record_suspension(now);
+}
+
+void GroupMember::end_suspension() {
+  view_.suspension_time.reset();
+  view_.cut_off_voters.clear();
+}
+
 Duration GroupMember::get_timer_interval() const {
   const bool is_commit_pending =
       may_remove_standby() &&
@@ -104,7 +132,7 @@ void GroupMember::update_disk(const DiskState& disk, TimePoint now) {
       view_.disk.tail.epoch == verification_target_->epoch &&
       view_.disk.durable_position >= verification_target_->position) {
     view_.is_disk_verified = true;
-    view_.suspension_time.reset();
+    end_suspension();
   }
 }
 
@@ -137,7 +165,7 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
                       .is_etcd_available = view_.etcd.accepts_writes(),
                       .protocol_version = view_.options.protocol_version,
                       .stall_fraction = load_.get_stall_fraction(),
-                      .is_disk_verified = view_.is_disk_verified,
+                      .is_disk_verified = view_.is_disk_verified && view_.cut_off_voters.empty(),
                       .holds_lease = may_serve() && now < get_lease_deadline(),
                       .is_state_confirmed = view_.is_state_confirmed,
                       .final_commit = view_.final_commit,
@@ -185,6 +213,7 @@ void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
     record_process_rollback();
   }
   if (is_process_rolled_back_) return;
+  detect_suspension(now);
   Heartbeat& latest = view_.peers[heartbeat.sender];
   GroupView::Link& link = view_.links[heartbeat.sender];
   if (latest.process_id != heartbeat.process_id) {
@@ -236,6 +265,7 @@ void GroupMember::receive_heartbeat(const Heartbeat& heartbeat, TimePoint now) {
     }
   }
   if (is_primary_of(heartbeat.lease_epoch) && heartbeat.echo_time >= link.process_time &&
+      !view_.cut_off_voters.contains(heartbeat.sender) &&
       primary_->standbys.record_lease({heartbeat.sender, heartbeat.disk.disk_id},
                                       heartbeat.lease_expiry, now)) {
     advance_commit_position(now);
@@ -310,6 +340,7 @@ void GroupMember::adopt_state(const GroupState& state, TimePoint now) {
     verification_target_.reset();
     promise_.begin_epoch(view_, state, now);
   }
+  if (view_.state && view_.state->in_sync != state.in_sync) view_.cut_off_voters.clear();
   view_.state = state;
   view_.members = view_.options.members;
   for (const Replica& voter : state.in_sync) {
@@ -335,7 +366,7 @@ void GroupMember::promote(TimePoint now) {
 
 std::optional<GroupState> GroupMember::run_primary_timers(TimePoint now) {
   auto& [standbys, commits, switchover, planner, history, claim] = *primary_;
-  if (view_.has_suspension_witness(view_.disk.tail, now)) view_.suspension_time.reset();
+  if (view_.has_suspension_witness(view_.disk.tail, now)) end_suspension();
   record_local_position(view_.state->epoch, view_.disk.tail.position, now);
   advance_commit_position(now);
   history.record_position(commits.get_committed_position(view_), now);

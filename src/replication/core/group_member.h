@@ -176,7 +176,7 @@ class GroupMember {
   [[nodiscard]] bool is_disk_verified() const { return view_.is_disk_verified; }
   /// Why etcd, although it answers, allows no change of the state. Empty if it does.
   [[nodiscard]] std::string describe_etcd_fault() const { return view_.etcd.describe_fault(); }
-  /// Whether a peer has received a heartbeat that this process has not sent yet, as after the
+  /// Whether a peer has a heartbeat or an entry that this process has not sent yet, as after the
   /// restoration of a virtual machine with its memory. The member is then inactive for good, and
   /// the process must exit.
   [[nodiscard]] bool is_process_rolled_back() const { return is_process_rolled_back_; }
@@ -215,6 +215,9 @@ class GroupMember {
 
   void update_disk(const DiskState& disk, TimePoint now);
   void update_progress();
+  /// Call it before anything records a heartbeat that arrives at `now`.
+  void detect_suspension(TimePoint now);
+  void end_suspension();
   void adopt_state(const GroupState& state, TimePoint now);
   void confirm_state_by_peers(TimePoint now);
   /// Call it after each answer of etcd.

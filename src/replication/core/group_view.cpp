@@ -75,7 +75,7 @@ bool GroupView::has_suspension_witness(LogTail max_tail, TimePoint now) const {
   if (!suspension_time) return true;
   bool are_all_replaced = true;
   for (const Replica& voter : state->in_sync) {
-    if (voter.name == options.name) continue;
+    if (voter.name == options.name || cut_off_voters.contains(voter.name)) continue;
     const Heartbeat* peer = find_reachable_peer(voter.name, now);
     const bool has_reported = peer != nullptr && peer->echo_time >= *suspension_time &&
                               peer->disk.is_ready && !peer->is_primary;
@@ -84,6 +84,14 @@ bool GroupView::has_suspension_witness(LogTail max_tail, TimePoint now) const {
     are_all_replaced &= has_reported && !has_disk;
   }
   return are_all_replaced;
+}
+
+bool GroupView::has_voter_ahead(TimePoint now) const {
+  return std::ranges::any_of(state->in_sync, [&](const Replica& voter) {
+    const Heartbeat* peer = find_reachable_peer(voter.name, now);
+    return peer != nullptr && is_in_sync(voter.name, peer->disk) &&
+           peer->disk.tail.epoch == state->epoch && peer->disk.tail > disk.tail;
+  });
 }
 
 uint64_t GroupView::get_proven_commit_position(TimePoint now) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "replication/core/etcd_status.h"
 #include "replication/core/slow_member_detector.h"
@@ -42,6 +43,9 @@ struct GroupView {
   /// When this process resumed from a stall of over the stall timeout, unless it has since compared
   /// its log with a primary's or a voter's. It may have been restored with its memory meanwhile.
   std::optional<TimePoint> suspension_time;
+  /// On a majority, the voters that were silent when that stall began, unless all were. This member
+  /// may since have committed without them, so it does not form a quorum with them.
+  std::set<std::string> cut_off_voters;
 
   /// The latest heartbeat of `name`, or null unless messages currently pass in both directions.
   [[nodiscard]] const Heartbeat* find_reachable_peer(const std::string& name, TimePoint now) const;
@@ -63,8 +67,11 @@ struct GroupView {
   /// only one to see a later state, which then lists one of them.
   [[nodiscard]] std::vector<std::string> list_missing_state_witnesses(TimePoint now) const;
   /// Whether another voter has reported a log since `suspension_time` that ends at or before
-  /// `max_tail`, or none of them has its disk any more. True without a suspension.
+  /// `max_tail`, or none of them has its disk any more. Ignores `cut_off_voters`. True without a
+  /// suspension.
   [[nodiscard]] bool has_suspension_witness(LogTail max_tail, TimePoint now) const;
+  /// Whether a voter has entries of the current epoch beyond this member's log.
+  [[nodiscard]] bool has_voter_ahead(TimePoint now) const;
   /// The highest position that `state`, this member or a reachable one knows to be committed.
   [[nodiscard]] uint64_t get_proven_commit_position(TimePoint now) const;
   /// Whether a member of `protocol_version` understands the log of this member as primary.
