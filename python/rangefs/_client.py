@@ -7,13 +7,14 @@ import dataclasses
 import errno
 import itertools
 import os
+import threading
 import weakref
 from collections.abc import Callable, Sequence
 from typing import Literal, Self
 
 from rangefs import _native, _signals
 from rangefs._errors import ClientClosedError
-from rangefs._file import File, Lock, convert_range
+from rangefs._file import File, Lock, convert_range, pending_opens
 from rangefs._native import check_status, check_unsigned, encode_text, library
 
 PathLike = str | os.PathLike[str]
@@ -181,6 +182,7 @@ class Client:
                 *(path, mode, permissions, delegation),
                 *(owner, *byte_range, lock_type, _native.convert_timeout(timeout)),
                 *(buffer, length, read_size),
+                has_first_lock=True,
             )
             return file, Lock(file, owner, byte_range), bytes(memoryview(buffer)[: read_size.value])
         except BaseException:
@@ -196,15 +198,17 @@ class Client:
         permissions: int | None,
         delegation: bool,
         *arguments: object,
+        has_first_lock: bool = False,
     ) -> None:
         if mode not in _OPEN_FLAGS:
             raise ValueError(f"mode={mode!r} must be one of {', '.join(_OPEN_FLAGS)}")
         self._files[id(file)] = file
         request = ctypes.c_void_p()
         flags = _OPEN_FLAGS[mode]
-        if mode in ("w+", "x+") and not _signals.may_run_custom_handler():
-            flags |= _native.OPEN_CALLER_WAITS
         try:
+            if mode in ("w+", "x+") and not has_first_lock:
+                flags |= _native.OPEN_CALLER_WAITS
+                pending_opens[id(request)] = (threading.get_ident(), self, request)
             status = begin_call(
                 self._get_handle(),
                 encode_text(path),
@@ -220,6 +224,8 @@ class Client:
             _native.abandon_request(request)
             file.close()
             raise
+        finally:
+            pending_opens.pop(id(request), None)
         check_status(status)
 
     def get_attributes(self, path: PathLike) -> Attributes:

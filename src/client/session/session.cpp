@@ -118,6 +118,13 @@ void Session::drop_connection() {
 
 void Session::submit(std::shared_ptr<Request> request) { queue_.push_back(std::move(request)); }
 
+void Session::fail_unsent_path_requests() {
+  const auto requests = queue_.take_requests([](const Request& request) {
+    return request.starts_at_root && request.send_time == TimePoint{};
+  });
+  for (const auto& request : requests) request->handle_failure(convert_status(Status::kMoved));
+}
+
 void Session::retry_later(std::shared_ptr<Request> request) {
   // The time for which the server parked the request counts toward the backoff.
   const Duration backoff = 1ms * (1 << std::min(request->retry_count++, 10U));
@@ -226,7 +233,7 @@ void Session::decode_call_context(const Slot& slot, Reply& reply) {
   if (slot.has_call_age) reply.skip_results(1);
   int64_t server_time_ns = 0;
   const bool has_sample = slot.has_deadline && reply.take_result(server_time_ns);
-  if (has_sample) server_clock_.add_sample(server_time_ns, context_.now);
+  if (has_sample) server_clock_.add_sample(server_time_ns, slot.request->send_time, context_.now);
   const bool was_late = has_sample && server_time_ns >= slot.server_deadline_ns;
   slot.request->late_count = was_late && slot.has_change_window ? slot.request->late_count + 1 : 0;
   end_effect_window(*slot.request, was_late);
