@@ -147,12 +147,17 @@ IoResult<std::shared_ptr<StoreSlot::Reference>> ReplicaNode::acquire_current_sto
 
 // The log loses no entry while its store is open, so a later commit position includes `position`.
 IoResult<> ReplicaNode::wait_for_commit(LogPosition position, const std::stop_token& stop_token) {
-  if (coordinator_->wait_until(stop_token, 3 * config_.timing.get_stall_timeout(),
-                               [&](const GroupMember& member) {
-                                 return member.get_progress().committed_position >= position;
-                               }) &&
-      !stop_token.stop_requested()) {
-    return {};
+  // Unstable writes can leave a long backlog, so only a wait without any commit times out.
+  LogPosition committed_position = 0;
+  const auto has_advanced = [&](const GroupMember& member) {
+    const LogPosition previous_position =
+        std::exchange(committed_position, member.get_progress().committed_position);
+    return committed_position > previous_position || committed_position >= position;
+  };
+  const Duration timeout = 3 * config_.timing.get_stall_timeout();
+  while (coordinator_->wait_until(stop_token, timeout, has_advanced) &&
+         !stop_token.stop_requested()) {
+    if (committed_position >= position) return {};
   }
   return make_io_error(IoErrorKind::kInvalid,
                        "member {} has changes that its group has not committed, and may undo",
