@@ -879,7 +879,7 @@ TEST_P(CommitOnMajorityTest, AMemoryImageDoesNotServeWithAVoterThatWasCutOff) {
     restored.disk = old_image;
     restored.is_paused = false;
     group.cut_links.clear();
-    EXPECT_EQ(group.measure_write_stall(), kNever);
+    EXPECT_EQ(group.measure_write_stall(), kNever) << group.describe_nodes();
     if (is_primary) group.crash_node(restored);
     for (Node& node : group.nodes) group.start_node(node);
     EXPECT_LT(group.measure_write_stall(), 3s);

@@ -428,7 +428,8 @@ void GroupMember::begin_handover(const std::string& successor, TimePoint now) {
 void GroupMember::step_down(const std::string& successor, TimePoint now) {
   if (!primary_) return;
   if (!get_planned_successor().empty()) slow_handover_time_ = now;
-  if (is_established()) {
+  // After a suspension, this process may not know its last commit.
+  if (is_established() && !view_.suspension_time) {
     view_.final_commit = {view_.state->epoch, get_commit_positions().with_local_disk};
   }
   const std::optional<GroupState> claimed_state = primary_->claim.get_accepted_state();
