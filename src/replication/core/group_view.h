@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "replication/core/etcd_status.h"
 #include "replication/core/slow_member_detector.h"
@@ -21,6 +22,9 @@ struct GroupView {
   /// The configured members, and the other voters of `state`. Configurations differ while members
   /// are added or removed, and a voter's copy counts until `state` drops it.
   std::vector<std::string> members;
+  /// The names that only peers have configured. Such a member can know of an epoch that none of
+  /// `members` remembers. True once a read of etcd has ended while no peer had that name any more.
+  std::map<std::string, bool> unlisted_members;
   GroupProgress progress;
   DiskState disk;
   std::optional<GroupState> state;
@@ -39,6 +43,9 @@ struct GroupView {
   /// When this process resumed from a stall of over the stall timeout, unless it has since compared
   /// its log with a primary's or a voter's. It may have been restored with its memory meanwhile.
   std::optional<TimePoint> suspension_time;
+  /// On a majority, the voters that were silent when that stall began, unless all were. This member
+  /// may since have committed without them, so it does not form a quorum with them.
+  std::set<std::string> cut_off_voters;
 
   /// The latest heartbeat of `name`, or null unless messages currently pass in both directions.
   [[nodiscard]] const Heartbeat* find_reachable_peer(const std::string& name, TimePoint now) const;
@@ -60,8 +67,11 @@ struct GroupView {
   /// only one to see a later state, which then lists one of them.
   [[nodiscard]] std::vector<std::string> list_missing_state_witnesses(TimePoint now) const;
   /// Whether another voter has reported a log since `suspension_time` that ends at or before
-  /// `max_tail`, or none of them has its disk any more. True without a suspension.
+  /// `max_tail`, or none of them has its disk any more. Ignores `cut_off_voters`. True without a
+  /// suspension.
   [[nodiscard]] bool has_suspension_witness(LogTail max_tail, TimePoint now) const;
+  /// Whether a voter has entries of the current epoch beyond this member's log.
+  [[nodiscard]] bool has_voter_ahead(TimePoint now) const;
   /// The highest position that `state`, this member or a reachable one knows to be committed.
   [[nodiscard]] uint64_t get_proven_commit_position(TimePoint now) const;
   /// Whether a member of `protocol_version` understands the log of this member as primary.
