@@ -3,6 +3,7 @@
 #include <semaphore>
 #include <thread>
 
+#include "storage/log/log_writer.h"
 #include "storage/store_fixture.h"
 #include "support/wait.h"
 
@@ -131,6 +132,30 @@ TEST(BurstTest, WritesThatWaitInMemoryAreReadableAndReachThePoolWithoutFurtherLo
     }
     EXPECT_TRUE(wait_until([&] { return store->get_statistics().buffered_bytes == 0; }));
   }
+}
+
+TEST(BurstTest, OnlySmallFramesAreCopied) {
+  const auto count_log_writes = [](size_t data_size, bool is_burst) {
+    const StoreOptions options{.log_bytes = 8 << 20};
+    MemoryDisk disk;
+    unwrap(disk.create_log(options.log_bytes));
+    LogWriter log{
+        disk,
+        unwrap(make_log_anchor(options.log_bytes, 1)),
+        {},
+        options,
+        {.publish_operation = [](const Operation&, LogPosition) { return IoResult<>{}; }}};
+    OperationWriter operations;
+    operations.write_data(kRootFileId + 1, 0, std::string(data_size, 'd'));
+    LogWriter::Lock{log}.append_mutation(operations.get_bytes());
+    log.report_burst(BootClock::now() + std::chrono::hours{is_burst ? 1 : -1});
+    disk.inject_failure(DiskOperation::kWriteLog, IoErrorKind::kIo, /*skip_count=*/1);
+    EXPECT_TRUE(log.write_frame());
+    return log.get_failure() ? 2 : 1;
+  };
+  EXPECT_EQ(count_log_writes(100 << 10, /*is_burst=*/false), 2);
+  EXPECT_EQ(count_log_writes(100 << 10, /*is_burst=*/true), 1);
+  EXPECT_EQ(count_log_writes(4 << 10, /*is_burst=*/true), 2);
 }
 
 TEST(PrefetchTest, ARepairDelaysNoOtherColdRead) {
