@@ -16,10 +16,6 @@ constexpr uint64_t kBatchCost = 256 << 10;
 /// How far ahead a pool is prepared, once it has grown by as much since the start.
 constexpr uint64_t kPreparedSize = 8 << 20;
 constexpr uint64_t kPreparationStepSize = 512 << 10;
-/// A burst is an eighth of the pool, up to what a close writes before checkpoints free any blocks.
-constexpr uint64_t kMaxBurstSize = 640 << 20;
-/// A pool that has not grown by a step for this long counts as hardly written.
-constexpr std::chrono::milliseconds kQuietDuration{2000};
 /// If the pages of a step take less, the writer allocates them more cheaply itself, as large
 /// folios.
 constexpr std::chrono::microseconds kMinSlowStepTime{700};
@@ -91,10 +87,7 @@ IoResult<BlockFiles::File*> BlockFiles::open_file(uint64_t index) {
   if (size == 0 && !is_read_only_) RANGEFS_RETURN_IF_ERROR(sync_path(path_));
   auto mapping = ResidencyReader::map_file(descriptor->get(), kFileSize, path);
   RANGEFS_RETURN_IF_ERROR(mapping);
-  const off_t hole_offset =
-      lseek(descriptor->get(), size - std::min(size, kMaxBurstSize), SEEK_HOLE);
-  return files_[index] = new File{path, std::move(*descriptor),
-                                  std::min<uint64_t>(size, hole_offset), std::move(*mapping)};
+  return files_[index] = new File{path, std::move(*descriptor), size, std::move(*mapping)};
 }
 
 bool BlockFiles::is_uncached(const File& file, DataExtent range) {
@@ -185,13 +178,9 @@ void BlockFiles::track_growth(DataExtent extent) {
   growth_end_offset_ = extent.offset + extent.length;
   const uint64_t old_size = std::exchange(growth_size_, growth_size_ + extent.length);
   if (old_size < kPreparedSize && growth_size_ >= kPreparedSize) {
-    growth_worker_.start("store-prepare", {.max_pause = kQuietDuration / 4},
-                         [this] { return prepare_growth() || prepare_burst(); });
+    growth_worker_.start("store-prepare", {}, [this] { return prepare_growth(); });
   }
-  if (old_size / kPreparationStepSize != growth_size_ / kPreparationStepSize) {
-    growth_time_ = BootClock::now();
-    growth_worker_.wake();
-  }
+  if (old_size / kPreparationStepSize != growth_size_ / kPreparationStepSize) growth_worker_.wake();
 }
 
 bool BlockFiles::prepare_growth() {
@@ -214,23 +203,6 @@ bool BlockFiles::prepare_growth() {
   if (read_thread_cpu_time() - start_time >= kMinSlowStepTime)
     slow_end_offset_ = offset + kSlowRangeSize;
   if (offset >= slow_end_offset_) next_sample_offset_ = offset + kPreparedSize / 2;
-  return true;
-}
-
-bool BlockFiles::prepare_burst() {
-  const uint64_t pool_size = growth_end_offset_;
-  const uint64_t offset = std::max(cached_end_offset_, prepared_end_offset_.load());
-  const uint64_t end_offset = std::min(pool_size + std::min(pool_size / 8, kMaxBurstSize),
-                                       (offset / kFileSize + 1) * kFileSize);
-  if (offset < pool_size || offset >= end_offset ||
-      BootClock::now() < growth_time_.load() + kQuietDuration)
-    return false;
-  // Unlike ftruncate, this cannot shorten a file that a writer extends meanwhile.
-  const auto file = open_file(offset / kFileSize);
-  if (!file || fallocate((*file)->descriptor.get(), 0, (end_offset - 1) % kFileSize, 1) != 0)
-    return false;
-  read_ahead({offset, kPreparationStepSize});
-  cached_end_offset_ = offset + kPreparationStepSize;
   return true;
 }
 

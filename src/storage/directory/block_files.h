@@ -44,7 +44,7 @@ class BlockFiles {
   struct File {
     std::filesystem::path path;
     UniqueFd descriptor;
-    uint64_t initial_size = 0;      ///< Without the hole that `prepare_burst` has left at its end.
+    uint64_t initial_size = 0;
     std::shared_ptr<char> mapping;  ///< See `ResidencyReader::map_file`.
   };
 
@@ -64,9 +64,6 @@ class BlockFiles {
   /// Allocates a part of the file and of the page cache ahead of a growing pool. Returns whether it
   /// did. A virtual machine's first use of a page can cost the writer more than all its other work.
   bool prepare_growth();
-  /// While few blocks are written, allocates the page cache for a whole burst of growth. That takes
-  /// no space on the device.
-  bool prepare_burst();
 
   std::filesystem::path path_;
   std::string prefix_;
@@ -91,9 +88,6 @@ class BlockFiles {
   uint64_t preparation_start_offset_ = 0;
   uint64_t slow_end_offset_ = 0;
   uint64_t next_sample_offset_ = 0;  ///< `prepare_growth` allocates no page before it.
-  uint64_t cached_end_offset_ = 0;   ///< Of the pages that `prepare_burst` has allocated.
-  /// When the pool last grew by one step.
-  std::atomic<TimePoint> growth_time_;
   Worker growth_worker_;
 };
 
