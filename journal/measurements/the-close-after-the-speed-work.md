@@ -60,7 +60,7 @@ The slow quiet run was already slow before its storm, with a desktops' p99 of 5.
 | 849d3814 | 13.0, 3.3, 41.8* | 3.5, 2.5, 19.9* | 1.5, 1.3, 4.1* |
 | Writeback waits | 3.6, 3.4, 89.9* | 3.2, 3.0, 35.7* | 1.4, 1.5, 9.4* |
 
-No run had a slow disk, so they cannot show whether waiting helps then, and the trial was not kept. The next one should limit the device's throughput.
+No run had a slow disk, so they cannot show whether waiting helps then, and the trial was not kept. [Later runs on a limited disk](../bugs/storage/writeback-delayed-commits-on-a-slow-disk.md) found the cause.
 
 ## What stands in the way
 

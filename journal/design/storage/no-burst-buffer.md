@@ -33,4 +33,6 @@ The third row. It equals the buffer's handoff p99 with 200 MiB less memory, and 
 
 **These runs were all on a used store.** On a new one, the removal is a [possible regression](../../measurements/the-close-after-the-speed-work.md#a-possible-regression-on-a-new-store), because writeback then competes for the disk in the storm.
 
-The detector of bursts remains for one purpose: backups, the scrub and maintenance pause during one.
+That was [confirmed on a limited disk, and fixed](../../bugs/storage/writeback-delayed-commits-on-a-slow-disk.md) by omitting the copies of large frames during a burst.
+
+The detector of bursts has one other purpose: backups, the scrub and maintenance pause during one.
