@@ -1,6 +1,7 @@
 #include "storage/checkpoint/write_back_thread.h"
 
 namespace rangefs {
+std::atomic<TimePoint> trial_burst_time;
 namespace {
 
 /// Keeps a restart short. The rest of a larger log absorbs bursts that outrun the device.
@@ -69,6 +70,23 @@ bool WriteBackThread::run_step() {
   const uint64_t start_offset = written_back_offset_;
   const uint64_t size = log_.get_progress().applied_offset - start_offset;
   worker_.set_urgent(size >= get_window_size(log_.get_file().get_capacity()) / 2);
+  static const int catch_up_ms = getenv("TRIAL_YIELD") ? atoi(getenv("TRIAL_YIELD")) : 0;
+  const auto yield = [&] {
+    while (catch_up_ms > 0) {
+      const double fraction =
+          1 - std::chrono::duration<double, std::milli>(BootClock::now() - trial_burst_time.load())
+                      .count() /
+                  catch_up_ms;
+      const double tolerated_size =
+          fraction *
+          static_cast<double>(get_window_size(log_.get_file().get_capacity()) - (6 << 20));
+      if (static_cast<double>(log_.get_progress().end_offset - written_back_offset_) >=
+              tolerated_size ||
+          log_.get_write_headroom() == 0)
+        return;
+      worker_.sleep_for(std::chrono::milliseconds{1});
+    }
+  };
   const auto advance_offset = [&](double completed_fraction) {
     const uint64_t offset =
         start_offset + static_cast<uint64_t>(completed_fraction * static_cast<double>(size));
@@ -78,6 +96,7 @@ bool WriteBackThread::run_step() {
       written_back_offset_.notify_all();
     }
     update_write_limit();
+    yield();
   };
   disk_.write_back_blocks(advance_offset);
   if (const auto written = disk_.check_write_back(); !written) log_.report_failure(written.error());

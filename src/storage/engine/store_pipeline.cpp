@@ -3,6 +3,7 @@
 #include "base/check.h"
 
 namespace rangefs {
+extern std::atomic<TimePoint> trial_burst_time;
 namespace {
 
 using namespace std::chrono_literals;
@@ -312,7 +313,8 @@ bool StorePipeline::are_writes_about_to_wait() {
 
 bool StorePipeline::run_apply_step() {
   apply_worker_.set_urgent(are_writes_about_to_wait());
-  load_.detect_burst(BootClock::now(), log_.get_progress().end_offset);
+  if (load_.detect_burst(BootClock::now(), log_.get_progress().end_offset))
+    trial_burst_time = BootClock::now();
   { const std::lock_guard turnstile{apply_turnstile_}; }
   const bool has_applied = apply_frames();
   if (has_applied && checkpointer_->handle_written_blocks()) checkpoint_worker_.wake();

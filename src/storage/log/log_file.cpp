@@ -124,7 +124,9 @@ bool LogFile::can_copy_frame(const Frame& frame, uint64_t start_offset) const {
   // copy could overwrite recent frames, which are still where the old capacity put them.
   const bool is_settled = next_capacity == capacity &&
                           (growth_offset == 0 || frame.log_offset >= growth_offset + capacity / 2);
-  return is_settled && frame.get_size() <= kMaxCopiedFrameSize &&
+  static const uint64_t max_size =
+      getenv("TRIAL_COPY") ? atoi(getenv("TRIAL_COPY")) << 10 : kMaxCopiedFrameSize;
+  return is_settled && frame.get_size() <= max_size &&
          frame.get_end_offset() + get_copy_distance() - start_offset <= capacity;
 }
 
