@@ -312,7 +312,8 @@ bool StorePipeline::are_writes_about_to_wait() {
 
 bool StorePipeline::run_apply_step() {
   apply_worker_.set_urgent(are_writes_about_to_wait());
-  load_.detect_burst(BootClock::now(), log_.get_progress().end_offset);
+  const TimePoint now = BootClock::now();
+  if (load_.detect_burst(now, log_.get_progress().end_offset)) log_.report_burst(now);
   { const std::lock_guard turnstile{apply_turnstile_}; }
   const bool has_applied = apply_frames();
   if (has_applied && checkpointer_->handle_written_blocks()) checkpoint_worker_.wake();

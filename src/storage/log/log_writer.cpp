@@ -14,6 +14,11 @@ namespace {
 /// A frame that nobody waits for is written after this time, or at this size.
 constexpr std::chrono::milliseconds kMaxSyncDelay{5};
 constexpr size_t kMaxDelayedSize = 256 << 10;
+/// In a burst, the device's bandwidth is the limit. The write and the flush of a mark take about as
+/// much of it as a copy of this size.
+constexpr size_t kMaxCopiedSizeInBurst = 32 << 10;
+/// A burst has ended if it has not been reported for this long.
+constexpr std::chrono::milliseconds kBurstTimeout{50};
 /// A primary whose disk is faster than its standbys waits for them this long after a sync has
 /// begun. Further syncs would complete no commit, and each costs several wake-ups.
 constexpr std::chrono::microseconds kMaxStandbyWait{500};
@@ -433,7 +438,9 @@ bool LogWriter::write_frame(Guard& guard) {
   const Frame frame = std::move(unwritten_frames_.front());
   unwritten_frames_.pop_front();
   unsynced_frame_ = frame;
-  const bool has_copy = has_unsynced_copy_ = file_.can_copy_frame(frame, get_start_offset());
+  const bool has_copy = has_unsynced_copy_ =
+      file_.can_copy_frame(frame, get_start_offset()) &&
+      (frame.get_size() <= kMaxCopiedSizeInBurst || BootClock::now() >= burst_end_time_);
   is_syncing_ = true;
   guard.unlock();
   reader_.add_frame(frame);
@@ -569,6 +576,11 @@ void LogWriter::set_write_limit(uint64_t offset) {
   Lock lock{*this};
   write_limit_offset_ = offset;
   lock.wakes_commit_thread_ = can_run_callbacks();
+}
+
+void LogWriter::report_burst(TimePoint now) {
+  const Lock lock{*this};
+  burst_end_time_ = now + kBurstTimeout;
 }
 
 void LogWriter::set_out_of_space(bool is_out_of_space) {

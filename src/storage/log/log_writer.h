@@ -102,6 +102,9 @@ class LogWriter {
   void set_checkpoint_offset(uint64_t offset);
   /// Writes are refused while the log reaches this offset.
   void set_write_limit(uint64_t offset);
+  /// Call every few milliseconds during a burst. Its frames get a mark instead of a copy, unless
+  /// they are small. See journal/bugs/storage/writeback-delayed-commits-on-a-slow-disk.md.
+  void report_burst(TimePoint now);
   /// Makes one more part of the write buffer resident. Returns false once all of it is. One call at
   /// a time.
   bool prefault_write_buffer() {
@@ -222,6 +225,7 @@ class LogWriter {
   TimePoint sync_deadline_;             ///< Of the first unwritten frame.
   std::optional<Frame> unsynced_frame_;
   bool has_unsynced_copy_ = false;  ///< Of `unsynced_frame_`.
+  TimePoint burst_end_time_;
   std::deque<Frame> unapplied_frames_;
   TimePoint standby_deadline_;  ///< Until then, the next sync may wait for the standbys.
   bool is_awaiting_standbys_ = false;
