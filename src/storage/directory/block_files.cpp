@@ -218,6 +218,7 @@ bool BlockFiles::prepare_growth() {
 }
 
 bool BlockFiles::prepare_burst() {
+  if (getenv("TRIAL_NO_PREPARE")) return false;
   const uint64_t pool_size = growth_end_offset_;
   const uint64_t offset = std::max(cached_end_offset_, prepared_end_offset_.load());
   const uint64_t end_offset = std::min(pool_size + std::min(pool_size / 8, kMaxBurstSize),

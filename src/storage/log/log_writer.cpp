@@ -579,6 +579,7 @@ void LogWriter::set_write_limit(uint64_t offset) {
 }
 
 void LogWriter::report_burst(TimePoint now) {
+  if (getenv("TRIAL_COPIES")) return;
   const Lock lock{*this};
   burst_end_time_ = now + kBurstTimeout;
 }
