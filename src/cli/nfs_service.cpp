@@ -2,28 +2,17 @@
 
 #include <openssl/rand.h>
 
-#include <mutex>
-
 #include "base/check.h"
-#include "base/pause_detector.h"
+#include "base/pause_aware_clock.h"
 
 namespace rangefs {
 namespace {
-
-/// The sum of the forward steps of the wall clock since the first call.
-Duration get_uncounted_time() {
-  static std::mutex mutex;
-  static PauseDetector detector;
-  static Duration total_time{};
-  const std::scoped_lock lock{mutex};
-  return total_time += detector.take_reading().uncounted_time;
-}
 
 NfsServerOptions add_host_functions(NfsServerOptions options) {
   options.fill_random = [](std::span<uint8_t> output) {
     RANGEFS_CHECK(RAND_bytes(output.data(), output.size()) == 1);
   };
-  options.get_uncounted_time = get_uncounted_time;
+  options.get_uncounted_time = [] { return PauseAwareClock::read_clock().uncounted_time; };
   return options;
 }
 

@@ -33,6 +33,11 @@ Five were reproduced with processes. For those that were fixed earlier, it read 
 | RESUME_SESSION without a lease, or with a stale sequence ID | [Fixed](../state/resumption-without-a-lease-or-with-a-stale-sequence.md) |
 | A switchover drops a range holder's extents | [60.1](../state/planned-stop-narrowed-bounds-during-a-reclaim.md): no bounds shrink during a reclaim. |
 
+## Not reproduced
+
+Calls were said to hang under one server restart a second, with revocations. In three runs of 50 s, 15 threads of five clients opened, locked and wrote through
+148 restarts and 58 revocations in all. Each client completed over 11,000 updates, and every call ended within 0.1 s of the last restart.
+
 ## Not run
 
 None of these can lose data, answer wrongly or grant access.
@@ -43,4 +48,3 @@ None of these can lose data, answer wrongly or grant access.
 | Call records have no limit | It holds: up to one row for each slot of a client that has changed something and did not end cleanly, for 15 days. A limit would have to refuse changes, or forget whether one ran. |
 | Each fence rewrites the whole table in etcd | It holds; see 46.15. |
 | 512 parked writes take all storage slots | It holds, but each is answered after 1 s and then queues behind the others. |
-| Calls hang under one restart a second | Each restart begins another grace period. |

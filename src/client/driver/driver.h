@@ -10,10 +10,10 @@
 #include <mutex>
 #include <thread>
 
-#include "base/pause_detector.h"
 #include "client/core/client_core.h"
 #include "client/driver/connector.h"
 #include "client/driver/instance_file.h"
+#include "client/driver/pause_detector.h"
 #include "client/driver/pending_call.h"
 #include "client/driver/referral_table.h"
 #include "client/model/shared_state.h"

@@ -1,15 +1,14 @@
 #pragma once
 
 #include <atomic>
-#include <utility>
 
 #include "base/time.h"
 
-namespace rangefs {
+namespace rangefs::client {
 
 /// Finds time that CLOCK_BOOTTIME has not counted. That clock can stop while a virtual machine is
-/// paused, and the wall clock is then set forward. A step for another reason counts too.
-/// Thread-safe, except that calls of `take_reading` must be serialized.
+/// paused, and the wall clock is then set forward. A step for another reason costs one renewal of
+/// the lease. Thread-safe, except that calls of `take_reading` must be serialized.
 class PauseDetector {
  public:
   struct Reading {
@@ -46,4 +45,4 @@ class PauseDetector {
   std::atomic<Duration> offset_{};  // The wall clock minus CLOCK_BOOTTIME.
 };
 
-}  // namespace rangefs
+}  // namespace rangefs::client
