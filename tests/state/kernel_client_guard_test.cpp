@@ -1215,6 +1215,20 @@ TEST_F(KernelFenceTest, EndsOnlyAtTheUnmountOfTheMountThatHadTheLock) {
   EXPECT_TRUE(server->list_fences().empty());
 }
 
+TEST_F(KernelFenceTest, EndsAtAnUnmountWithTheClientIdFromBeforeARestart) {
+  lose_lock();
+  restart_server();
+  const auto destroy_client_id = [&](ClientId client_id) {
+    kernel_->replace_connection();
+    return kernel_->get_reply(kernel_->send_without_sequence(DestroyClientidArgs{client_id}))
+        .status;
+  };
+  EXPECT_EQ(destroy_client_id(kernel_->client_id + 1), Status::kStaleClientid);
+  ASSERT_EQ(server->list_fences().size(), 1);
+  EXPECT_EQ(destroy_client_id(kernel_->client_id), Status::kStaleClientid);
+  EXPECT_TRUE(server->list_fences().empty());
+}
+
 TEST_F(KernelFenceTest, FenceWithoutAStoredMountStaysUntilARecoveredMountEnds) {
   ASSERT_EQ(take_lock(), Status::kOk);
   for (const auto& [key, row] : store->list_rows<KernelMountRow>())

@@ -10,7 +10,7 @@ from ID to ID. Only that ID erases the row. A row of 0.5.0 has no ID, and takes 
 | Other option | Why not |
 |---|---|
 | Any refused reclaim, or any stale session, as the proof | A second mount shows both after a restart. A refused reclaim counts only if its client has presented no stale ID. |
-| DESTROY_CLIENTID of the stale ID as the proof | Two mounts with different transports can share a client ID. |
+| DESTROY_CLIENTID of the stale ID as the proof | Two mounts with different transports can share a client ID. It was [added later](unmount-after-a-restart-kept-a-fence.md). |
 
 **Cost.** One row for each lock user. If the host has unmounted while the server was unreachable, another mount and unmount no longer end the fence: that needs `unfence` or a reboot.
 

@@ -297,6 +297,18 @@ void record_unmount(Compound& compound, const Client& client) {
   }
 }
 
+void record_stale_unmount(Compound& compound, uint64_t client_id) {
+  KernelClientRecords& records = compound.get_server().kernel_clients;
+  const Principal principal = compound.get_principal();
+  const std::scoped_lock lock{records.mutex};
+  const auto entry = std::ranges::find_if(records.lock_users, [&](const auto& other) {
+    return other.second.client_id == client_id && has_principal(other.second.row, principal);
+  });
+  if (client_id != 0 && entry != records.lock_users.end()) {
+    compound.require_durable(erase_lock_user(compound.get_server(), entry));
+  }
+}
+
 bool fence_lock_user(ServerState& server, const Client& client) {
   const std::scoped_lock lock{server.kernel_clients.mutex};
   LockUser& user = add_lock_user(server, client);

@@ -54,6 +54,8 @@ void record_mount_return(ServerState& server, const Client& client);
 
 /// For DESTROY_CLIENTID, which Linux sends at a mount's end. Erases that mount's row and fence.
 void record_unmount(Compound& compound, const Client& client);
+/// The same if `client_id` has ended: Linux does not recover a mount in order to unmount it.
+void record_stale_unmount(Compound& compound, uint64_t client_id);
 
 /// For a refused reclaim. Fences the client, and returns whether every replica group has confirmed
 /// that.

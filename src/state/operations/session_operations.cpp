@@ -329,7 +329,10 @@ Status execute_operation(Compound& compound, const nfs::DestroySessionArgs& args
 Status execute_operation(Compound& compound, const nfs::DestroyClientidArgs& args) {
   const std::scoped_lock lock{compound.get_server().registry_mutex};
   const auto client = find_client(compound, args.client_id);
-  if (!client) return Status::kStaleClientid;
+  if (!client) {
+    record_stale_unmount(compound, args.client_id);
+    return Status::kStaleClientid;
+  }
   if (has_state(*client)) return Status::kClientidBusy;
   erase_call_records(compound.get_server(), *client);
   record_unmount(compound, *client);
