@@ -3,14 +3,16 @@
 #include <openssl/rand.h>
 
 #include "base/check.h"
+#include "base/pause_aware_clock.h"
 
 namespace rangefs {
 namespace {
 
-NfsServerOptions add_random_source(NfsServerOptions options) {
+NfsServerOptions add_host_functions(NfsServerOptions options) {
   options.fill_random = [](std::span<uint8_t> output) {
     RANGEFS_CHECK(RAND_bytes(output.data(), output.size()) == 1);
   };
+  options.get_uncounted_time = [] { return PauseAwareClock::read_clock().uncounted_time; };
   return options;
 }
 
@@ -19,7 +21,7 @@ NfsServerOptions add_random_source(NfsServerOptions options) {
 NfsService::NfsService(LogStore& store, NfsServerOptions options)
     : store_(store),
       may_reply_(options.may_reply),
-      server_(store, add_random_source(std::move(options)), BootClock::now()) {}
+      server_(store, add_host_functions(std::move(options)), BootClock::now()) {}
 
 NetResult<void> NfsService::start_transport(TransportOptions options) {
   return Transport::start(std::move(options), *this).map([this](auto transport) {

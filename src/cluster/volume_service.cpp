@@ -5,6 +5,7 @@
 
 #include "cluster/parent_history.h"
 #include "cluster/pending_parents.h"
+#include "cluster/reassignments.h"
 #include "cluster/volume_directories.h"
 #include "replication/membership/member_record.h"
 
@@ -122,6 +123,7 @@ ClusterResult<> VolumeService::update_entries(VolumeMap& map) {
   std::erase_if(group.monitor_addresses, [&](const auto& entry) {
     return options_.group.find_member(entry.first) == nullptr;
   });
+  restore_reassignments(*store_, map, options_.group.root_group);
   for (auto& [path, group_name] : find_lost_volumes(map)) {
     map.lost_volumes.try_emplace(path, LostVolume{std::move(group_name)});
   }
@@ -293,8 +295,8 @@ void VolumeService::publish_map(VolumeMap map, uint64_t attachment_count) {
 
 VolumeParents VolumeService::store_parents(bool are_complete) {
   const uint64_t applied_version = get_applied_parents_version();
-  const bool is_outdated = has_outdated_parents(*map_, applied_version);
-  VolumeParents parents = is_outdated ? list_stored_parents(*store_) : list_enforced_parents(*map_);
+  VolumeParents parents =
+      select_enforced_parents(*map_, applied_version, list_stored_parents(*store_));
   server_->set_parent_history(update_parent_history(*store_, parents, are_complete));
   // After the parents, so that a store with this version has them.
   if (map_->parents_version > applied_version) {
@@ -306,6 +308,10 @@ VolumeParents VolumeService::store_parents(bool are_complete) {
 
 void VolumeService::apply_map() {
   if (server_ == nullptr || !map_) return;
+  const std::string& root_group = options_.group.root_group;
+  restore_reassignments(*store_, *map_, root_group);
+  creation_position_ =
+      std::max(creation_position_, store_reassignments(*store_, *map_, root_group));
   std::vector<std::vector<std::string>> local_paths;
   for (VolumeEntry& volume : map_->volumes) {
     check_active_volume(volume);

@@ -87,6 +87,8 @@ class Session {
 
   /// Queues `request`. Only `dispatch_requests` calls into it.
   void submit(std::shared_ptr<Request> request);
+  /// Fails each request that `starts_at_root` and was never sent, as for NFS4ERR_MOVED.
+  void fail_unsent_path_requests();
   /// Submits `request` at `time`, or when the session is to be destroyed.
   void submit_at(std::shared_ptr<Request> request, TimePoint time) {
     queue_.delay_request(std::move(request), time);
@@ -129,6 +131,8 @@ class Session {
   [[nodiscard]] const Lease& get_lease() const { return lease_; }
   /// See Lease.
   void record_pause(TimePoint now, Duration duration) { lease_.record_pause(now, duration); }
+  /// Until the next renewal. Without its rights, the client must not use its delegations either.
+  void expire_lease();
 
   /// Destroys the session and the client ID once no request is pending, then calls `on_done`.
   void destroy_when_idle(std::function<void()> on_done);

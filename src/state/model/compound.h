@@ -96,6 +96,7 @@ struct Compound : std::enable_shared_from_this<Compound> {
   struct Progress {
     FileId created_file_id = 0;
     FileId parked_file_id = 0;
+    bool was_suspended = false;  ///< Parked, or waiting for the store.
     bool was_parked = false;
     std::shared_ptr<AttributeQuery> attribute_query;
     std::optional<ChangeAttempt> pending_change;
@@ -111,7 +112,10 @@ struct Compound : std::enable_shared_from_this<Compound> {
   [[nodiscard]] Principal get_principal() const {
     return {principal_uid, connection->peer_identity};
   }
-  [[nodiscard]] bool is_past_write_deadline() const { return context->now >= write_deadline; }
+  [[nodiscard]] bool is_past_write_deadline(TimePoint now) const {
+    return write_deadline != TimePoint::max() &&
+           now + get_server().options.get_uncounted_time() >= write_deadline;
+  }
   [[nodiscard]] bool is_speculative() const {
     return (name_flags & nfs::kNameSpeculativeOpen) != 0;
   }

@@ -2,6 +2,7 @@
 
 #include "state/arbitration/io_access.h"
 #include "state/linux_compat/kernel_client_guard.h"
+#include "state/model/file_waits.h"
 #include "state/mutation/audit_records.h"
 #include "state/mutation/entry_recalls.h"
 #include "state/session/change_leases.h"
@@ -17,7 +18,7 @@ Status check_guarding_locks(const Compound& compound) {
   const Client& client = compound.get_client();
   if (client.is_revoked || client.is_fenced) return Status::kExpired;
   const bool is_late = compound.write_deadline != TimePoint::max() &&
-                       compound.get_server().options.read_clock() >= compound.write_deadline;
+                       compound.is_past_write_deadline(compound.get_server().options.read_clock());
   return is_late ? Status::kDelay : Status::kOk;
 }
 
@@ -26,7 +27,7 @@ Status check_guarding_locks(const Compound& compound) {
 Status apply_mutation(Mutation& mutation) {
   Compound& compound = mutation.compound_;
   ServerState& server = compound.get_server();
-  if (compound.is_past_write_deadline()) return Status::kDelay;
+  if (compound.is_past_write_deadline(compound.context->now)) return Status::kDelay;
   RANGEFS_RETURN_IF_ERROR(mutation.check_access());
   KernelClientGuard kernel_guard{compound};
   RANGEFS_RETURN_IF_ERROR(kernel_guard.check_change());
@@ -49,6 +50,12 @@ Status apply_mutation(Mutation& mutation) {
   const NfsResult<LogPosition> result = mutation.change_store(server.mutable_store_);
   if (!result) {
     erase_audit_records(server, audit_records);
+    // Otherwise the bytes for which it has waited could be granted again while it is queued.
+    if (result.error() == kSuspended && effects.written_file != nullptr &&
+        (compound.wait_kind || compound.progress.was_parked)) {
+      reserve_file(server, *effects.written_file, compound.get_client().serial,
+                   server.options.lease);
+    }
     return result.error();
   }
   const LogPosition position = *result;

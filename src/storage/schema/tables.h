@@ -392,10 +392,25 @@ struct ParentPeriodRow {
   StoredSecurity security;
 };
 
+/// The ParentPeriodRows have been complete once. There is one row.
+struct ParentHistoryRow {
+  static constexpr MetadataTable kTable{97};
+};
+
 /// The highest `VolumeMap::parents_version` that this group has applied. There is one row.
 struct ParentsVersionRow {
   static constexpr MetadataTable kTable{106};
 
+  uint64_t version = 0;
+};
+
+/// See cluster/reassignments.h. The key is a hash of `root_group` and `path`.
+struct ReassignmentRow {
+  static constexpr MetadataTable kTable{96};
+
+  std::string root_group;
+  std::string path;
+  std::string group;
   uint64_t version = 0;
 };
 
@@ -440,15 +455,14 @@ struct UndelegatedFileRow {
   static constexpr MetadataTable kTable{27};
 };
 
-using RecordRows =
-    std::tuple<CallRecord, ClientRow, ClientFileRow, UnsharedRulesRow, UnsharedRulesPartRow,
-               ParentPeriodRow, GraceRow, RestoreMarkRow, LastPathRow, StalePageRow,
-               KernelClientRow, LockUsersRecordedRow, ImportedFenceRow, KernelHostRow,
-               KernelBootRow, KernelMountRow, FormerHostFenceRow, HostListRow, ListedHostRow,
-               DowngradeRow, ChangingClientRow, PendingChangeRow, AuditEventRow, WitnessRow,
-               VisitorRow, ReservedFileRow, SparseFileRow, AllocationChunkRow, UncountedFilesRow,
-               TreeQuotaRow, UserQuotaRow, SnapshotScheduleRow, WildcardRow, CoveredFileRow,
-               DeletionPathRow, DeletedFileRow, UndelegatedFileRow, LeasedDirectoriesRow,
-               SnapshotRetentionRow, RetentionClockRow, PeerVolumeRow, ParentsVersionRow>;
+using RecordRows = std::tuple<
+    CallRecord, ClientRow, ClientFileRow, UnsharedRulesRow, UnsharedRulesPartRow, ParentPeriodRow,
+    GraceRow, RestoreMarkRow, LastPathRow, StalePageRow, KernelClientRow, LockUsersRecordedRow,
+    ImportedFenceRow, KernelHostRow, KernelBootRow, KernelMountRow, FormerHostFenceRow, HostListRow,
+    ListedHostRow, DowngradeRow, ChangingClientRow, PendingChangeRow, AuditEventRow, WitnessRow,
+    VisitorRow, ReservedFileRow, SparseFileRow, AllocationChunkRow, UncountedFilesRow, TreeQuotaRow,
+    UserQuotaRow, SnapshotScheduleRow, WildcardRow, CoveredFileRow, DeletionPathRow, DeletedFileRow,
+    UndelegatedFileRow, LeasedDirectoriesRow, SnapshotRetentionRow, RetentionClockRow,
+    PeerVolumeRow, ParentsVersionRow, ReassignmentRow, ParentHistoryRow>;
 
 }  // namespace rangefs
