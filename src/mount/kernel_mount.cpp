@@ -96,9 +96,9 @@ tl::expected<uid_t, std::string> replace_dead_mount(fuse_session* session,
 bool has_left_path(const MountRecord& record, const std::filesystem::path& path) {
   std::vector<MountEntry> entries = read_mount_table();
   std::erase_if(entries, [&](const auto& entry) { return entry.device != record.get_device(); });
-  return record.is_running() && !entries.empty() &&
+  return !entries.empty() &&
          std::ranges::count(entries, path.native(), &MountEntry::mountpoint) == 0 &&
-         !may_have_detached_user(record.get_device());
+         record.has_only_visible_callers() && !may_have_detached_user(record.get_device());
 }
 
 /// libfuse unmounts whatever is at the path, unless the connection's descriptor reports an error.

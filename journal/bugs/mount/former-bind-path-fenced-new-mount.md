@@ -11,7 +11,7 @@ If `/proc` refuses to tell, they stay.
 
 **Rejected:** Removing them while the first mount has no locker. A busy mount always has one.
 
-**Limit:** The new mount does not see processes outside its PID namespace. Aliases of a mount that has died stay until it is out of use.
+**Limit:** Aliases of a mount that has died stay until it is out of use.
 
 **Cost:** One scan of `/proc` at the start of a mount at such a path.
 

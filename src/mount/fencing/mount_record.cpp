@@ -30,6 +30,18 @@ constexpr mode_t kStateMode = 0644;
 constexpr char kNoLockerFlag = '-';
 constexpr char kLockerFlag = 'L';
 constexpr off_t kLostFilesOffset = 1;
+/// A running mount has a lock on its state file. It releases this many bytes at the start once it
+/// has had a caller outside its PID namespace.
+constexpr off_t kVisibleCallersLockLength = 1;
+
+/// A `length` of 0 is the whole file.
+bool is_locked(const fs::path& path, off_t length) {
+  const UniqueFd file{open(path.c_str(), O_RDONLY | O_CLOEXEC)};
+  struct flock lock {
+    .l_type = F_RDLCK, .l_len = length
+  };
+  return file && fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+}
 
 /// logind deletes a user's files in XDG_RUNTIME_DIR and /dev/shm at the last logout, which a mount
 /// and its programs can outlive.
@@ -250,12 +262,13 @@ bool MountRecord::is_active() const {
   return status.st_ino == entry_number_;
 }
 
-bool MountRecord::is_running() const {
-  const UniqueFd file{open(get_state_path().c_str(), O_RDONLY | O_CLOEXEC)};
-  struct flock lock {
-    .l_type = F_RDLCK
-  };
-  return file && fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+bool MountRecord::is_running() const { return is_locked(get_state_path(), /*length=*/0); }
+
+bool MountRecord::has_only_visible_callers() const {
+  // A /proc that shows the mount's process also shows the rest of its PID namespace.
+  const auto state = read_file_identity(get_state_path().c_str());
+  return state && find_descriptor_path(*state) &&
+         is_locked(get_state_path(), kVisibleCallersLockLength);
 }
 
 bool MountRecord::may_have_locker() const {
@@ -289,6 +302,11 @@ tl::expected<MountStateWriter, std::string> MountStateWriter::create(MountRecord
 
 bool MountStateWriter::write_has_locker(bool has_locker) const {
   return pwrite(file_.get(), has_locker ? &kLockerFlag : &kNoLockerFlag, 1, 0) == 1;
+}
+
+void MountStateWriter::write_hidden_caller() const {
+  const struct flock lock { .l_type = F_UNLCK, .l_len = kVisibleCallersLockLength };
+  fcntl(file_.get(), F_OFD_SETLK, &lock);
 }
 
 void MountStateWriter::write_lost_files(const std::set<ino_t>& inode_numbers) const {

@@ -59,6 +59,8 @@ class MountRecord {
   [[nodiscard]] bool is_active() const;
   /// These read what the mount's MountStateWriter has written.
   [[nodiscard]] bool is_running() const;
+  /// Whether it is running, and this process's /proc shows every process that has used it.
+  [[nodiscard]] bool has_only_visible_callers() const;
   /// Also true if the state is unreadable.
   [[nodiscard]] bool may_have_locker() const;
   [[nodiscard]] std::set<ino_t> read_lost_files() const;
@@ -93,6 +95,8 @@ class MountStateWriter {
   /// Whether a descriptor through which a lock has been requested is open. Returns false if the
   /// write fails.
   bool write_has_locker(bool has_locker) const;
+  /// For a caller outside the mount's PID namespace. Lasts until the mount ends.
+  void write_hidden_caller() const;
   /// For reports only: the files on which a lost lock's descriptor is open.
   void write_lost_files(const std::set<ino_t>& inode_numbers) const;
 

@@ -104,14 +104,16 @@ void AttributeHandler::reply_attributes(fuse_req_t request, Inode& inode,
 
 void AttributeHandler::get_attributes(fuse_req_t request, fuse_ino_t node_id,
                                       fuse_file_info* /*info*/) {
+  services_.fence_publisher.record_caller(fuse_req_ctx(request)->pid);
   if (node_id == FUSE_ROOT_ID) {
     const std::lock_guard lock(startup_mutex_);
     if (startup_requests_) return startup_requests_->push_back(request);
   }
   const std::shared_ptr<Inode> inode = inodes_.get_inode(node_id).shared_from_this();
   if (inode->directory_id) return get_directory_attributes(request, inode);
-  // The permission check is the only request of an open or `connect`.
+  // The permission check is the only request of a FIFO's open, a `connect` or a new inotify watch.
   if (inode->is_disposable) {
+    inode->is_disposable = !inode->may_reattach;  // An O_PATH descriptor can still use `fstat`.
     inodes_.record_refusal(*inode);
     return static_cast<void>(fuse_reply_err(request, ESTALE));
   }

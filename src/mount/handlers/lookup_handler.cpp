@@ -60,7 +60,7 @@ fuse_entry_param LookupHandler::make_entry(fuse_ino_t parent, std::string_view n
     services_.link_removals.record_entry(parent, name, inode.node_id);
   }
   if (inode.directory_id) inodes_.set_location(inode, parent, name);
-  inodes_.get_inode(parent).has_reported_entry = true;
+  inodes_.record_entry(parent, name);
   return {.ino = inode.node_id, .attr = make_stat_with_kernel_size(inode, node.attributes)};
 }
 
@@ -339,12 +339,12 @@ void LookupHandler::check_source_moved(const LastLookupTable::Entry& source,
                                  });
 }
 
-// If the target has another node ID than the source, the kernel sends the RENAME. An open file, a
-// FIFO and a socket must keep their inode, so they get a substitute, whose use repeats the call.
-// A directory should keep its inode too, so ESTALE repeats the call, which then finds no source.
-// But for a target of which the kernel has an entry, that would repeat only the LOOKUP. And the
-// kernel repeats a call only once, which a directory on its path can have caused since the source's
-// LOOKUP, if the thread has no ID.
+// If the target has another node ID than the source, the kernel sends the RENAME. A directory, an
+// open file, a FIFO and a socket should keep their inode, so ESTALE repeats the call, which then
+// finds no source. But for a target of which the kernel has an entry, that would repeat only the
+// LOOKUP. And the kernel repeats a call only once, which a directory on its path can have caused
+// since the source's LOOKUP, if the thread has no ID. A directory then gets a new node ID, and the
+// others a substitute, whose use repeats the call.
 void LookupHandler::reply_possible_rename_entry(fuse_req_t request, Inode& directory,
                                                 const std::string& name,
                                                 const DirectoryCache::Entry& found,
@@ -355,18 +355,21 @@ void LookupHandler::reply_possible_rename_entry(fuse_req_t request, Inode& direc
     if (!interrupts_.finish_request(ticket)) return;
     const client::FileType type = found.node.attributes.type;
     if (const auto file = is_moved_source ? inodes_.find_inode(found.node.handle) : nullptr) {
+      const auto try_restart = [&] {
+        const TimePoint since_time = call.thread_id == 0 ? source.reply_time : TimePoint::max();
+        return restarted_calls_.may_restart_at(call) &&
+               inodes_.try_record_restart(*file, call.directory, since_time);
+      };
       if (type == client::FileType::kDirectory) {
         const auto known = inodes_.find_directory(call.directory, name);
-        const TimePoint since_time = call.thread_id == 0 ? source.reply_time : TimePoint::max();
-        if (!known && restarted_calls_.may_restart_at(call) &&
-            inodes_.try_record_restart(*file, call.directory, since_time)) {
-          return static_cast<void>(fuse_reply_err(request, ESTALE));
-        }
+        if (!known && try_restart()) return static_cast<void>(fuse_reply_err(request, ESTALE));
         if (known != file) inodes_.detach_directory(file->handle);
       } else if (file->open_count == 0 && type != client::FileType::kFifo &&
                  type != client::FileType::kSocket) {
         inodes_.detach_file(*file, /*may_reattach=*/true);
       } else if (!inodes_.has_refusal(*file, source.reply_time)) {
+        if (!inodes_.may_have_entry(call.directory, name) && try_restart())
+          return static_cast<void>(fuse_reply_err(request, ESTALE));
         last_lookups_.restore_entry(call.thread_id, source);
         return reply_substitute_entry(request, call, found.node);
       }
@@ -502,6 +505,7 @@ void LookupHandler::reply_disposable_entry(fuse_req_t request, const RestartedCa
                                            const client::Node& directory) {
   Inode& inode = inodes_.add_disposable_reference(directory);
   inodes_.set_location(inode, call.directory, call.existing_name);
+  inodes_.record_entry(call.directory, call.existing_name);
   const fuse_entry_param entry{.ino = inode.node_id,
                                .attr = make_stat(inode, directory.attributes)};
   fuse_reply_entry(request, &entry);
@@ -512,7 +516,7 @@ void LookupHandler::reply_substitute_entry(fuse_req_t request, const RestartedCa
   Inode& inode = inodes_.add_substitute_reference(file);
   wal_indexes_.record_name(inode, call.directory, call.existing_name);
   inodes_.clear_location(call.directory, call.existing_name);
-  inodes_.get_inode(call.directory).has_reported_entry = true;
+  inodes_.record_entry(call.directory, call.existing_name);
   const fuse_entry_param entry{.ino = inode.node_id, .attr = make_stat(inode, file.attributes)};
   fuse_reply_entry(request, &entry);
 }

@@ -293,6 +293,7 @@ void NameHandler::rename_entry(fuse_req_t request, fuse_ino_t source_parent,
         }
         if (moved) directory_cache_.record_relocation(*moved);
         if (replaced) record_directory_removal(*replaced, result.has_value());
+        if (result) inodes_.record_entry(target_parent, target);
         if (moved && result) inodes_.set_location(*moved, target_parent, target);
         end_names();
         finish_update(inodes_.get_inode(target_parent), update, {.added_name = target});

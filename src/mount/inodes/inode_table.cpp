@@ -21,6 +21,7 @@ constexpr double kLookupTimeoutSeconds = 0.001;
 /// From a reply to the time at which its thread runs and the kernel takes the attributes.
 constexpr std::chrono::seconds kMaxReplyDelay{1};
 constexpr size_t kMaxRepeatedCallCount = 256;
+constexpr size_t kMaxEntryNameCount = 4096;
 /// A rename's lookups hold the kernel's rename lock too, but only an earlier RENAME predicts them.
 constexpr std::chrono::seconds kRenamePredictionInterval{1};
 /// Programs size their I/O by st_blksize, and each call is a round trip.
@@ -107,9 +108,9 @@ Inode& InodeTable::add_disposable_reference(const client::Node& directory) {
 Inode& InodeTable::add_substitute_reference(const client::Node& file) {
   const std::lock_guard lock(mutex_);
   const std::shared_ptr<Inode> inode = make_inode(file);
-  inode->is_disposable = file.attributes.type != client::FileType::kRegular;
+  inode->is_disposable = true;
   inode->is_detached = true;
-  inode->may_reattach = !inode->is_disposable;
+  inode->may_reattach = file.attributes.type == client::FileType::kRegular;
   inode->restart_time = BootClock::now();
   inode->lookup_count = 1;
   detached_inodes_.insert(inode);
@@ -201,6 +202,21 @@ void InodeTable::move_directory(Inode& directory, std::pair<fuse_ino_t, std::str
   directory_by_location_[directory.location] = &directory;
   directory.parent = get_inode(directory.location.first).weak_from_this();
   directory.parent_inode_number = get_inode(directory.location.first).inode_number;
+}
+
+void InodeTable::record_entry(fuse_ino_t parent, std::string_view name) {
+  Inode& directory = get_inode(parent);
+  directory.has_reported_entry = true;
+  const std::lock_guard lock(mutex_);
+  auto& hashes = directory.entry_name_hashes;
+  if (hashes) hashes->insert(absl::HashOf(name));
+  if (hashes && hashes->size() > kMaxEntryNameCount) hashes.reset();
+}
+
+bool InodeTable::may_have_entry(fuse_ino_t parent, std::string_view name) {
+  const std::lock_guard lock(mutex_);
+  const auto& hashes = get_inode(parent).entry_name_hashes;
+  return !hashes || hashes->contains(absl::HashOf(name));
 }
 
 void InodeTable::set_location(Inode& directory, fuse_ino_t parent, std::string_view name) {

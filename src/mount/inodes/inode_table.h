@@ -54,6 +54,11 @@ class InodeTable {
   /// Records a refusal in the second case.
   [[nodiscard]] bool try_reattach_file(Inode& file);
 
+  /// Call before a reply that gives the kernel an entry.
+  void record_entry(fuse_ino_t parent, std::string_view name);
+  /// If false, a LOOKUP of `name` is no revalidation, and its caller has the directory's lock.
+  [[nodiscard]] bool may_have_entry(fuse_ino_t parent, std::string_view name);
+
   /// These track where the kernel has each directory, of which it allows only one entry.
   void set_location(Inode& directory, fuse_ino_t parent, std::string_view name);
   /// For a LOOKUP that has found no directory.

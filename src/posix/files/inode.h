@@ -56,7 +56,8 @@ struct Inode : std::enable_shared_from_this<Inode> {
   /// The kernel has had two inodes for this directory, and would keep only one of them current.
   std::atomic<bool> has_alias = false;
   /// Only one system call has this node ID, so the kernel may mark it as dead although it exists.
-  /// Of a FIFO or socket: it must not be used, because the kernel keeps their state by inode.
+  /// Of a substitute: its next GETATTR must fail, because the kernel keeps pipes, sockets and
+  /// inotify watches by inode.
   bool is_disposable = false;
   /// By the newest mode and ACL that the kernel was given.
   std::atomic<bool> is_searchable_by_all = false;
@@ -125,7 +126,10 @@ struct Inode : std::enable_shared_from_this<Inode> {
   // Guarded by the InodeTable's mutex.
   uint64_t lookup_count = 0;
   std::pair<NodeId, std::string> location;  ///< Of a directory: its parent and name.
-  std::weak_ptr<Inode> parent;              ///< Of `location`.
+  /// Of a directory: the hashes of all names for which the kernel has had an entry. No value if
+  /// there were too many.
+  std::optional<absl::flat_hash_set<size_t>> entry_name_hashes{std::in_place};
+  std::weak_ptr<Inode> parent;  ///< Of `location`.
   /// The time of the latest LOOKUP of its new name that has restarted a call of unknown type. Of a
   /// substitute: that of its own LOOKUP.
   TimePoint restart_time;

@@ -65,6 +65,7 @@ def use_new_names(mount, other):
     os.chdir(mount / "moved")
 
     def move_entry(name):
+        write_file(f"{name}.new", b"")  # The kernel's entry for it causes a substitute.
         os.stat(name)
         os.rename(other / f"moved/{name}", other / f"moved/{name}.new")
         return f"{name}.new"
