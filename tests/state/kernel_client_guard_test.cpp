@@ -759,6 +759,7 @@ TEST_F(KernelClientGuardTest, OneWriteOfEachFileIsDelayedWhileAnUnlockWaitsForTh
 
 TEST_F(KernelClientGuardTest, MoreFilesThanSlotsAreThrottled) {
   std::vector<OpenFile> files;
+  files.reserve(40);
   for (int index = 0; index < 40; ++index) {
     files.push_back(kernel_->open_file(std::to_string(index), kShareBoth | kWantNoDelegation));
   }
