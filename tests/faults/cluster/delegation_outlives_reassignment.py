@@ -5,22 +5,28 @@ A program has /ledgers/ledger open on east. The volume is reassigned to west, wh
 locks and writes that path. The program still gets the lock, and reads the former bytes under it.
 docs/cluster.md says that open files give ESTALE.
 
-With --control the program uses no delegations.
+With --control the program uses no delegations. With --cut-off it can reach no server.
 """
 
+import sys
 import time
 
-from cluster_harness import IS_CONTROL, run_scenario, wait_until
+from cluster_harness import IS_CONTROL, drop_packets, run_scenario, wait_until
 
 MAP_KEY = "/rangefs/namespaces/main"
 
 
 def check_locked_read(cluster):
     cluster.add_volume("/ledgers", "east")
-    program = cluster.start_agent("program")
+    program_gid = cluster.allocate_gid()
+    program = cluster.start_agent("program", program_gid)
     program.run_source(f"client = rangefs.Client(addresses, delegations={not IS_CONTROL})")
     program.run_source("file = client.open('/ledgers/ledger', 'x+'); file.write(0, b'east')")
     program.run_source("with file.lock(0, 4096): file.read(0, 4)")
+    if "--cut-off" in sys.argv and not IS_CONTROL:
+        drop_packets(f"meta skgid {program_gid} tcp dport 2049")
+        # The filter selects the connection by this call's packet.
+        program.run_source("threading.Thread(target=client.remove, args=['/ledgers/x']).start()")
     cluster.run_etcdctl("del", MAP_KEY)
     wait_until(lambda: b"/ledgers" in cluster.run_etcdctl("get", MAP_KEY))
     cluster.add_volume("/ledgers", "west", "--reassign")

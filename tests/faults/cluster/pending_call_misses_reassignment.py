@@ -5,10 +5,13 @@ Group east has /ledgers and /other, and is destroyed. /ledgers is reassigned to 
 client then opens a file there, and waits for as long as /other is not reassigned. With --split
 /other then goes to the group north, and the open gives ENOENT, although the file exists.
 
-With --control both volumes are reassigned to west.
+With --control both volumes are reassigned to west. With --sent the open was sent to east just
+before its end.
 """
 
+import signal
 import sys
+import time
 
 from cluster_harness import IS_CONTROL, run_scenario, wait_until
 
@@ -24,6 +27,12 @@ def check_open(cluster):
     program.run_source("client = rangefs.Client(addresses)")
     for path in "/ledgers", "/other":
         program.run_source(f"client.open('{path}/old', 'x+').close()")
+    source, call = "client.open('/ledgers/new', 'r').read(0, 4)", None
+    if "--sent" in sys.argv:
+        for member in cluster.groups["east"].members:
+            member.process.send_signal(signal.SIGSTOP)
+        call = program.start_source(source)
+        time.sleep(0.2)
     cluster.groups["east"].stop_members()
     cluster.run_etcdctl("del", MAP_KEY)
     wait_until(lambda: b"/ledgers" in cluster.run_etcdctl("get", MAP_KEY))
@@ -31,7 +40,7 @@ def check_open(cluster):
     with cluster.connect_client() as client, client.open("/ledgers/new", "x+") as file:
         file.write(0, b"west")
 
-    call = program.start_source("client.open('/ledgers/new', 'r').read(0, 4)")
+    call = call or program.start_source(source)
     if IS_CONTROL or IS_SPLIT:
         call.wait_for_result(10)
         cluster.add_volume("/other", "west" if IS_CONTROL else "north", *OPTIONS)
