@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "support/certificates.h"
 #include "support/child_process.h"
 #include "support/server_process.h"
 
@@ -238,6 +239,22 @@ TEST_F(RunTest, ReusesFilesOnRunningServer) {
     ASSERT_EQ(result.exit_code, 0) << result.output;
   }
   EXPECT_GT(read_summary()["history"]["updates"], 0);
+}
+
+TEST_F(RunTest, ARelayedDesktopVerifiesTheHostOfTheServer) {
+  TestCertificateAuthority authority;
+  const TlsFiles files = authority.issue_certificate("server", "DNS:localhost");
+  const Arguments tls_arguments = {"--tls-ca=" + files.ca_file, "--tls-key=" + files.key_file,
+                                   "--tls-certificate=" + files.certificate_file};
+  const ServerProcess server({.extra_arguments = tls_arguments});
+  const std::string address = server.get_address();
+  const CommandResult result =
+      run_command(make_command("close") + make_close_arguments() + tls_arguments +
+                      Arguments{"--server=localhost" + address.substr(address.find(':')),
+                                "--set=desktops.non_reading_fraction=0.3"},
+                  std::chrono::minutes{5});
+  ASSERT_EQ(result.exit_code, 0) << result.output;
+  EXPECT_GT(read_summary()["handoff"]["waits"]["non_reading"]["count"], 0);
 }
 
 TEST_F(RunTest, KeepsExistingOutputDirectory) {

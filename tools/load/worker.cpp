@@ -323,6 +323,10 @@ void run_process(RunContext& context, const Process& process) {
       return start_time == TimePoint{} || elapsed < Duration{} ||
              elapsed > context.plan.get_workload().desktops.pause;
     };
+    if (auto& tls = context.client_options.tls) {
+      const auto server = parse_endpoint(context.client_options.addresses.front());
+      if (server) tls->server_name = server->host;
+    }
     for (std::string& address : context.client_options.addresses) {
       address = relays.emplace_back(address, is_reading).get_address();
     }

@@ -24,6 +24,8 @@ def check_access(cluster):
         return "linking" in status or "active" in status
 
     wait_until(has_root_directory)
+    if IS_CONTROL:
+        addition.wait_for_result(60)
     addresses = cluster.groups["east"].get_addresses().split(",")
     creation = other.start_source(f"rangefs.Client({addresses}).open('/private/east/new', 'x+')")
     creation.wait_for_result(2)

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """A kernel client unlocks while it has no rule. Once it has one again, it keeps that lock for ever.
 
-A raw client does what Linux does: it never repeats the refused LOCKU. The control keeps its rule.
+A raw client does what Linux does: it never repeats the refused LOCKU. The control keeps its rule
+and its connection.
 """
 
 import contextlib
@@ -23,7 +24,8 @@ def check_locks() -> tuple[bool, str, str]:
         def allow_only(address: str) -> None:
             server.write_config(f'[[client]]\nnetwork = "{address}"\n')
             server.run_admin("reload").check_returncode()
-            kernel.reconnect_session(bind=False)
+            if not IS_CONTROL:
+                kernel.reconnect_session(bind=False)
 
         allow_only("127.0.0.1" if IS_CONTROL else "127.9.0.1")
         with contextlib.suppress(wire.RpcError):
