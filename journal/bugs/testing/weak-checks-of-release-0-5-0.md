@@ -29,3 +29,20 @@ for an order of the calls that respects real time, gives each returned call its 
 | Without `server_error_waits_for_log` | 0: no error of these calls depends on a third file |
 
 CI runs 8 seeds. With their fixes reverted, the simulator's seeds find 60.1, and a scenario finds 60.2; no random schedule is known to reach it.
+
+## The controls
+
+Nothing had run `--control` since each script was written. One case of each of 683 scripts ran with it, at loads of 100 to 170. Five failed, none for a fault of the product.
+
+| Case | Cause | Repair |
+|---|---|---|
+| 14.3 | My own new lines removed a packet filter that the control never adds. | They skip it. |
+| `mount/locked-page-shows-neighbor-write` | Without a lock, a writer does not wait for a write-back: the documented limit 3.9. It failed 36 of 40 times, and 9 of 12 on 0.5.0. | The control syncs its stores. |
+| `cluster/new_volume_waits_for_its_parents` | Its open ran before the volume was linked, and got `ENOENT`. | The control waits for `add-volume`. |
+| `wire/refused_unlock_keeps_kernel_lock` | Its raw client reconnected without a backchannel, so by reading the unlock waited for a callback. | The control keeps its connection. |
+| 72.1 | I had started the runner as a shell's background job, so the restore ignored SIGINT. | The runner restores that signal. |
+
+## Two cases that once failed without a known cause
+
+`wire/parked_requests_slow_lease_clock` and `store/snapshot_deletion_fills_disk` each passed 8 of 8 times at loads of 100 to 170. The first took 10.0 to 10.7 s of its 13 s.
+The output of their one failure was not kept, so its cause stays unknown.
