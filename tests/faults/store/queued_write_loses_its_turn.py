@@ -4,8 +4,10 @@
 The write recalls the locker's range, and is queued. That wait outlasts the holdoff, so the range is
 delegated again. At its turn the write needs another recall, but its park timeout has elapsed. It
 gets NFS4ERR_DELAY, and its retry has a new ticket. With --control the lockers use other files.
+With --second-thread each writer's client also reads another record, which ends its reservation.
 """
 import contextlib
+import sys
 import threading
 import time
 
@@ -37,8 +39,11 @@ def check_turns(workspace):
     bulk_counts = [0] * BULK_WRITER_COUNT
     turn_counts = []
 
+    has_second_thread = "--second-thread" in sys.argv
+
     def open_file(name):
-        return rangefs.Client(f"127.0.0.1:{server.port}").open(name, "c+")
+        cache_size = 0 if has_second_thread else None
+        return rangefs.Client(f"127.0.0.1:{server.port}", cache_size=cache_size).open(name, "c+")
 
     def make_bulk_write(index):
         client = server.connect(4 * DURATION_SECONDS)
@@ -59,6 +64,13 @@ def check_turns(workspace):
 
         return read_record
 
+    def make_unlocked_read(file):
+        def read_other_record():
+            file.read(8192, 100)
+            time.sleep(0.05)
+
+        return read_other_record
+
     def make_record_write(file):
         def write_record():
             start_count = sum(bulk_counts)
@@ -73,6 +85,8 @@ def check_turns(workspace):
         file.write(0, bytes(16384))
         locked_file = open_file(f"other{index}" if IS_CONTROL else f"ledger{index}")
         functions += [make_locked_read(locked_file), make_record_write(file)]
+        if has_second_thread:
+            functions.append(make_unlocked_read(file))
     bulk_functions = [make_bulk_write(index) for index in range(BULK_WRITER_COUNT)]
     faults.set_rule(0, faults.WRITEBACK, "/blocks/0", error_number=0, delay_ms=25)
     threads = [start_loop(function, stop_event) for function in bulk_functions + functions]
