@@ -50,6 +50,7 @@ TEST_F(QueuedWriteTest, AFileThatItHasRecalledIsNotDelegatedBeforeItsTurn) {
   const uint32_t xid = writer.send_request(PutFhArgs{file.filehandle}, write);
   writer.capture_next_task(retry);
   ASSERT_FALSE(writer.has_reply(xid));
+  writer.send_request(PutFhArgs{file.filehandle}, ReadArgs{.count = 1});
   advance_time(2 * options.max_delegation_holdoff);
   ASSERT_EQ(request_delegation(), DelegationType::kNoneExtended);
   ASSERT_TRUE(retry);

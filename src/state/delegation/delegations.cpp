@@ -74,6 +74,7 @@ bool may_receive_delegations(const ServerState& server, Client& client) {
 
 bool is_reserved_for_others(const ServerState& server, const FileState& file,
                             const Client& client) {
+  if (!file.write_reservation.expired()) return true;
   return std::ranges::any_of(file.reservations, [&](const auto& reservation) {
     return reservation.first != client.serial && reservation.second > server.get_lease_time();
   });

@@ -103,6 +103,7 @@ struct Compound : std::enable_shared_from_this<Compound> {
     bool names_snapshot_directory = false;
     std::shared_ptr<SnapshotRead> snapshot_read;
     WriteTicket write_ticket = kNoWriteTicket;
+    std::shared_ptr<void> write_reservation;             ///< See FileState.
     std::shared_ptr<std::atomic<bool>> has_load_failed;  ///< A store thread sets it.
   } progress;
 

@@ -225,6 +225,9 @@ struct FileState {
   /// By client serial: until when a client that was told to retry keeps others from being
   /// delegated the file. Serial 0 is the administrator.
   absl::btree_map<uint64_t, LeaseTime> reservations;
+  /// Owned by the queued writes that have waited for a recall or a record lease. It keeps every
+  /// client from being granted their bytes again before their turn.
+  std::weak_ptr<void> write_reservation;
 
   LeaseTime timer_deadline = kNever;
 

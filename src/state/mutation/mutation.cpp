@@ -2,7 +2,6 @@
 
 #include "state/arbitration/io_access.h"
 #include "state/linux_compat/kernel_client_guard.h"
-#include "state/model/file_waits.h"
 #include "state/mutation/audit_records.h"
 #include "state/mutation/entry_recalls.h"
 #include "state/session/change_leases.h"
@@ -20,6 +19,12 @@ Status check_guarding_locks(const Compound& compound) {
   const bool is_late = compound.write_deadline != TimePoint::max() &&
                        compound.is_past_write_deadline(compound.get_server().options.read_clock());
   return is_late ? Status::kDelay : Status::kOk;
+}
+
+void reserve_for_queued_write(Compound& compound, FileState& file) {
+  std::shared_ptr<void> reservation = file.write_reservation.lock();
+  if (!reservation) file.write_reservation = reservation = std::make_shared<char>();
+  compound.progress.write_reservation = std::move(reservation);
 }
 
 }  // namespace
@@ -50,11 +55,9 @@ Status apply_mutation(Mutation& mutation) {
   const NfsResult<LogPosition> result = mutation.change_store(server.mutable_store_);
   if (!result) {
     erase_audit_records(server, audit_records);
-    // Otherwise the bytes for which it has waited could be granted again while it is queued.
     if (result.error() == kSuspended && effects.written_file != nullptr &&
         (compound.wait_kind || compound.progress.was_parked)) {
-      reserve_file(server, *effects.written_file, compound.get_client().serial,
-                   server.options.lease);
+      reserve_for_queued_write(compound, *effects.written_file);
     }
     return result.error();
   }
