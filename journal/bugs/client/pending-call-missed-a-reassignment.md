@@ -10,9 +10,13 @@ third group, the open gave `ENOENT` for a file that existed.
 **Fix.** When a referral leads to another store, that group's unsent opens and lookups by path fail as if they had met a referral. A call that gets
 such an error, or `ENOENT`, resolves its path again if a referral has changed since its attempt began.
 
+The first fix covered only unsent requests, and another model tester showed the same wait for a lookup in flight (88.3). A sent lookup, or an open
+that neither creates nor locks, is now abandoned as at a timeout: its slot stays in use, and a late reply is discarded or undone.
+
 **Cost.** None.
 
-**What remains**, from reading. A call that was already sent to the destroyed group, or that uses one of its filehandles, waits until all that group's
-volumes are reassigned. It may have had an effect there, or names a file that is abandoned.
+**What remains.** A creating or locking open that was already sent to the destroyed group waits until all that group's volumes are reassigned
+(`--sent --create`, an expected failure). So does a call that uses one of its filehandles. The session cannot tell whose volume a request is for, and repeating one of
+another volume could take effect twice.
 
-**Test.** `cluster/pending_call_misses_reassignment`, also with `--split`.
+**Tests.** `cluster/pending_call_misses_reassignment`, also with `--split` and `--sent`; `cluster/sent_call_misses_reassignment`.

@@ -11,7 +11,7 @@ server, and loses the file.
 
 **Cost.** One visit of all open files at each reassignment.
 
-**What remains**, from reading. `--reassign` does not wait for those recalls, so a holder that is cut off continues until its lease deadline. An owner of
+**What remains.** `--reassign` does not wait for those recalls, so a holder that is cut off continues until its lease deadline (`--cut-off`, an expected failure). An owner of
 a lock there learns of the reassignment only at its next call.
 
 **Test.** `cluster/delegation_outlives_reassignment`.

@@ -12,8 +12,8 @@
 would lose the holder's. But a shared lock permits no write, and Linux flushes before a downgrade. So a dirty page there is an unlocked write, and
 past the limit it now gets `EIO` at its write-back, as other unlocked writes already did.
 
-**What remains.** The cost of a directory history with millions of names was not
-attempted, for lack of time.
+**What remains.** The first lookup of a deleted name in a snapshot loads all names of its directory: 60 ms for 100,000, against 0.5 ms
+(`operator/snapshot_lookup_loads_all_names`, an expected failure). A fix needs an index of past names, and was not attempted.
 
 **Cost.** Past the limit, a flush without the lock's stateid can undo a write that ignored that exclusive lock.
 

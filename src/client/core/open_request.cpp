@@ -238,6 +238,12 @@ class OpenRequest final : public Request {
     fail_call(error);
   }
 
+  void abandon_query(const Error& error) override {
+    if (open_->file || options_.first_lock || is_recorded) return;
+    cancellation = &cancellation_;
+    interrupt(error);
+  }
+
  private:
   /// A fenced client may open a file, but the File of a call that began before the loss could be
   /// used under the lost lock.

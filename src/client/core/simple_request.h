@@ -70,6 +70,10 @@ class SimpleRequest final : public Request {
 
   void handle_failure(const Error& error) override { finish(tl::make_unexpected(error)); }
 
+  void abandon_query(const Error& error) override {
+    if (is_idempotent) handle_failure(error);
+  }
+
   void handle_recorded_result(const nfs::FindCallResult& result) override {
     ++core_.namespace_version;
     if (!callback_) return;

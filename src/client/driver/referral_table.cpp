@@ -90,7 +90,7 @@ void ReferralTable::update_referral(const Key& key, uint32_t group_index,
   ++reassignment_count_;
   if (group_index == 0) return;
   groups_.get_core(group_index).execute(BootClock::now(), [](CoreState& core) {
-    core.session.fail_unsent_path_requests();
+    core.session.fail_path_requests();
   });
 }
 

@@ -95,6 +95,9 @@ class Request : public std::enable_shared_from_this<Request> {
   virtual void handle_recorded_result(const nfs::FindCallResult& /*result*/) {}
   /// The same if the mutation took no effect. The request is then encoded again.
   virtual void handle_missing_record() {}
+  /// For a request that `starts_at_root` and has been sent. If it changes nothing, its call fails
+  /// with `error` at once. The session keeps the request.
+  virtual void abandon_query(const Error& /*error*/) {}
 
   EncodedCredentials credentials;  ///< Null means the client's default.
   Priority priority = Priority::kNormal;

@@ -59,12 +59,16 @@ std::vector<std::shared_ptr<Request>> RequestQueue::take_requests(
   return taken;
 }
 
+void RequestQueue::visit_requests(
+    absl::FunctionRef<void(const std::shared_ptr<Request>&)> visit) const {
+  for (const Requests& requests : ready_requests_) std::ranges::for_each(requests, visit);
+  for (const auto& [serial, request] : delayed_requests_) visit(request);
+}
+
 size_t RequestQueue::count_requests(
     absl::FunctionRef<bool(const std::shared_ptr<Request>&)> is_counted) const {
   size_t count = 0;
-  for (const Requests& requests : ready_requests_)
-    count += std::ranges::count_if(requests, is_counted);
-  for (const auto& [serial, request] : delayed_requests_) count += is_counted(request) ? 1 : 0;
+  visit_requests([&](const auto& request) { count += is_counted(request) ? 1 : 0; });
   return count;
 }
 

@@ -28,6 +28,7 @@ class RequestQueue {
       absl::FunctionRef<bool(const Request&)> is_taken);
 
   [[nodiscard]] bool is_empty() const { return ready_count_ == 0 && delayed_requests_.empty(); }
+  void visit_requests(absl::FunctionRef<void(const std::shared_ptr<Request>&)> visit) const;
   [[nodiscard]] size_t count_requests(
       absl::FunctionRef<bool(const std::shared_ptr<Request>&)> is_counted) const;
 

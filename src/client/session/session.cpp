@@ -118,11 +118,19 @@ void Session::drop_connection() {
 
 void Session::submit(std::shared_ptr<Request> request) { queue_.push_back(std::move(request)); }
 
-void Session::fail_unsent_path_requests() {
+void Session::fail_path_requests() {
   const auto requests = queue_.take_requests([](const Request& request) {
     return request.starts_at_root && request.send_time == TimePoint{};
   });
-  for (const auto& request : requests) request->handle_failure(convert_status(Status::kMoved));
+  std::vector<std::shared_ptr<Request>> sent_requests;
+  const auto add_request = [&](const std::shared_ptr<Request>& request) {
+    if (request && request->starts_at_root) sent_requests.push_back(request);
+  };
+  queue_.visit_requests(add_request);
+  for (const Slot& slot : slots_) add_request(slot.request);
+  const Error error = convert_status(Status::kMoved);
+  for (const auto& request : requests) request->handle_failure(error);
+  for (const auto& request : sent_requests) request->abandon_query(error);
 }
 
 void Session::retry_later(std::shared_ptr<Request> request) {

@@ -87,8 +87,8 @@ class Session {
 
   /// Queues `request`. Only `dispatch_requests` calls into it.
   void submit(std::shared_ptr<Request> request);
-  /// Fails each request that `starts_at_root` and was never sent, as for NFS4ERR_MOVED.
-  void fail_unsent_path_requests();
+  /// Fails each call that `starts_at_root` and cannot have had an effect, as for NFS4ERR_MOVED.
+  void fail_path_requests();
   /// Submits `request` at `time`, or when the session is to be destroyed.
   void submit_at(std::shared_ptr<Request> request, TimePoint time) {
     queue_.delay_request(std::move(request), time);

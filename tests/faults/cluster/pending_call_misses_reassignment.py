@@ -6,7 +6,7 @@ client then opens a file there, and waits for as long as /other is not reassigne
 /other then goes to the group north, and the open gives ENOENT, although the file exists.
 
 With --control both volumes are reassigned to west. With --sent the open was sent to east just
-before its end.
+before its end. With --create that open may create the file.
 """
 
 import signal
@@ -27,7 +27,8 @@ def check_open(cluster):
     program.run_source("client = rangefs.Client(addresses)")
     for path in "/ledgers", "/other":
         program.run_source(f"client.open('{path}/old', 'x+').close()")
-    source, call = "client.open('/ledgers/new', 'r').read(0, 4)", None
+    mode = "c+" if "--create" in sys.argv else "r"
+    source, call = f"client.open('/ledgers/new', '{mode}').read(0, 4)", None
     if "--sent" in sys.argv:
         for member in cluster.groups["east"].members:
             member.process.send_signal(signal.SIGSTOP)

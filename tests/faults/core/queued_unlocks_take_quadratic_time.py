@@ -37,10 +37,10 @@ def check_cpu_time(environment, is_control):
     environment.server.send_signal(signal.SIGCONT)
     program.run_source("file.lock().release()", timeout=100)
     drain_time = program.run_source("time.process_time() - start_time")
-    limit = 5 * BATCH_COUNT * times[0]
+    limit, drain_limit = 20 * times[0], 5 * BATCH_COUNT * times[0]
     return (
-        max(times[-1], drain_time) < limit,
-        f"the last {BATCH_SIZE} unlocks, and running all, each use under {limit:.3f} s of CPU time",
+        times[-1] < limit and drain_time < drain_limit,
+        f"the last batch uses under {limit:.3f} s of CPU time, and running all {drain_limit:.3f} s",
         f"they took {times[-1]:.3f} s and {drain_time:.3f} s; the first took {times[0]:.3f} s",
     )
 
