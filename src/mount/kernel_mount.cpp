@@ -91,14 +91,15 @@ tl::expected<uid_t, std::string> replace_dead_mount(fuse_session* session,
   return replaced.map([&] { return owner_id; });
 }
 
-/// Whether the mount of `record` has only been bound to `path`, or moved through it: it runs at
-/// other paths, and no program still uses it through a detached one.
+/// Whether the mount of `record` runs at other paths, and programs use it only where it was
+/// started. Any other mount of it can have been moved or detached from `path`.
 bool has_left_path(const MountRecord& record, const std::filesystem::path& path) {
   std::vector<MountEntry> entries = read_mount_table();
   std::erase_if(entries, [&](const auto& entry) { return entry.device != record.get_device(); });
   return !entries.empty() &&
          std::ranges::count(entries, path.native(), &MountEntry::mountpoint) == 0 &&
-         record.has_only_visible_callers() && !may_have_detached_user(record.get_device());
+         record.has_only_visible_callers() &&
+         !may_have_user_at_other_path(record.get_device(), record.read_first_mountpoint());
 }
 
 /// libfuse unmounts whatever is at the path, unless the connection's descriptor reports an error.

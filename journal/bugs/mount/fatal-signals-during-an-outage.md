@@ -11,8 +11,9 @@ in the library. A write ends only if the library has not sent it, and is then ne
 **Tests.** `mount/kill-does-not-end-close-during-outage` and `mount/kill-does-not-end-write-during-outage`, which
 now also checks that the write has no effect.
 
-**Open.** For a change that has been sent (`--sent`) no fix can exist. It may still be in the network, and would
-take effect after its process had been reaped.
+**Open.** A change that has been sent (`--sent`) may still be in the network, and would take effect after its process
+had been reaped. I took that for proof that no fix can exist, but a second model named two designs, of which neither was built. The server could refuse a change
+after a deadline, which a kill would await. Or the mount could end the call, and keep the process's locks and later requests behind the change.
 
 **Names and attributes.** `InterruptMonitor::send_change` gives the rule for writes to unsent changes of names and
 attributes. `mount/kill-does-not-end-metadata-change-during-outage` failed without it, also with `--mkdir` and
@@ -27,3 +28,6 @@ because the release must wait for that write. The open case is `library/interrup
 
 **A race in the test.** `mount/kill-does-not-end-close-during-outage` failed if the mount's commit, 1 s after the write,
 preceded the server's end. A proxy now drops that commit.
+
+**A resize that stayed recorded.** A model tester found that a killed `ftruncate` or `fallocate` left its file marked as being resized, so an untraceable caller's next write
+at a former size got one `EINTR`. The mark now ends before the reply (`mount/killed_resize_fails_later_write`).

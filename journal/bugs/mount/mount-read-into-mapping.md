@@ -65,3 +65,5 @@ That load sends no request, because the page is cached again, so the mount canno
 
 The same holds for the mount's own remaining drops. Each is of a page that another client has changed or may change unreported, or bounds the mount's memory. Without them, a mapping would show old bytes under a lock.
 The exception is the drop at an `open` without an exclusive lock, which a truncating open needs (above).
+
+A second model checked this from reading, and agreed. It also ruled out cached opens, which avoid only the drop at `mmap`, and passthrough, with which the mount sees no fault and no `msync`.

@@ -11,10 +11,13 @@
 | Awaits the server | Waits too, also for the last page with data. The call does not need the page yet. Its reply has the size from a further GETATTR whenever a writer was released beside it, and not only if the file had grown. |
 | Has its reply | Fails with `EINTR`, which lets that call end. The last page with data fails only if `/proc` shows its caller in `sendfile`, `splice` or `copy_file_range`. |
 
-**Why the rest has no fix in the mount:** In the second row, `fuse_do_setattr` keeps `FUSE_I_SIZE_UNSTABLE` until `invalidate_inode_pages2` has had the page's lock. With that flag, `fuse_change_attributes` and `fuse_read_update_size`
+**What remains of 62.6:** In the second row, once the reply has a new size, `fuse_do_setattr` keeps `FUSE_I_SIZE_UNSTABLE` until `invalidate_inode_pages2` has had the page's lock. With that flag, `fuse_change_attributes` and `fuse_read_update_size`
 ignore a lower size, and no notification gives one. The server no longer has the bytes. So the reply is either a page with zeros or an error, and no FUSE error makes `filemap_splice_read` try again.
 An error gives a mapping SIGBUS for bytes that exist, and one page serves both kinds of reader. The zeros therefore remain for an untraceable caller, and beside a mapping's fault.
 A server that asked each mount before it truncated would avoid the state, at a round trip for each truncation and only for mounts that answer. That was not built.
+
+I first claimed that the mount alone has no fix. A second model refuted that, from reading: `fuse_do_setattr` waits for pages only if the reply changes the size. The mount could reply with the kernel's present size, and refresh it afterwards.
+That was not built either. After every such `ftruncate`, and not only in this race, an append would get a wrong file position or `EINTR` until the refresh. It would not cover `FALLOC_FL_ZERO_RANGE` or `copy_file_range`.
 
 A local disk has a similar fault: on ext4 and tmpfs, a `sendfile` of 4,096 bytes into a pipe and then a truncation to 8 delivered 4,088 zeros. But there the `sendfile` has to begin first.
 

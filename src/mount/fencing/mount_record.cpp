@@ -254,6 +254,11 @@ std::optional<MountRecord> MountRecord::find_record(dev_t device) {
   return std::nullopt;
 }
 
+std::string MountRecord::read_first_mountpoint() const {
+  std::error_code error;
+  return fs::read_symlink(path_, error);
+}
+
 bool MountRecord::is_active() const {
   struct stat status {};
   if (lstat(path_.c_str(), &status) != 0 || lstat(get_entry_path(device_).c_str(), &status) != 0) {

@@ -55,6 +55,8 @@ class MountRecord {
   void remove_mountpoint(const std::filesystem::path& mountpoint) const;
 
   [[nodiscard]] dev_t get_device() const { return device_; }
+  /// Where the mount was started. Empty if the record has been removed.
+  [[nodiscard]] std::string read_first_mountpoint() const;
   /// True unless the record has been removed or its file system has ended.
   [[nodiscard]] bool is_active() const;
   /// These read what the mount's MountStateWriter has written.

@@ -129,6 +129,7 @@ void InterruptMonitor::run_thread() {
           entry.policy == InterruptPolicy::kCancelOnKill) {
         if (entry.cancel_action) entry.cancel_action();
       } else if (try_abandon_request({request, entry.serial_number})) {
+        if (entry.cancel_action) entry.cancel_action();
         fuse_reply_err(request, EINTR);
       }
     }

@@ -55,12 +55,14 @@ class InterruptMonitor {
   /// Call before replying. Returns false if the request was abandoned and must not be used.
   bool finish_request(Ticket ticket);
   /// Calls `start(may_send, callback)`. A fatal signal ends `request` during an outage of its
-  /// group, unless the library has sent the change. `finish` then does not run.
+  /// group, unless the library has sent the change. `on_abandoned` then precedes the reply, and
+  /// `finish` does not run.
   template <typename Value>
   void send_change(fuse_req_t request, uint32_t group_index, const auto& start,
-                   client::Callback<Value> finish) {
+                   client::Callback<Value> finish, std::function<void()> on_abandoned = nullptr) {
     const Ticket ticket =
         watch_request(request, InterruptPolicy::kAbandonOnKillInOutage, group_index);
+    if (on_abandoned) set_cancel_action(ticket, std::move(on_abandoned));
     start([this, ticket] { return try_begin_change(ticket); },
           [this, ticket, finish = std::move(finish)](client::Result<Value> result) {
             if (finish_request(ticket)) finish(std::move(result));

@@ -371,7 +371,8 @@ void AttributeHandler::set_attributes(fuse_req_t request, fuse_ino_t node_id, st
     changes.may_send = std::move(may_send);
     client_.set_attributes_async(inode.handle, changes, caller, std::move(finish));
   };
-  interrupts_.send_change<client::Attributes>(request, inode.handle.group_index, start, callback);
+  interrupts_.send_change<client::Attributes>(request, inode.handle.group_index, start, callback,
+                                              [&inode] { inode.kernel_size.set_resizing(false); });
 }
 
 }  // namespace rangefs::mount

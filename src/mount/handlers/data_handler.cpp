@@ -96,7 +96,8 @@ void DataHandler::allocate_range(fuse_req_t request, fuse_ino_t node_id, int mod
       extends_file ? file.allocate_async(range, std::move(may_send), std::move(callback))
                    : file.deallocate_async(range, std::move(may_send), std::move(callback));
     };
-    interrupts_.send_change<void>(request, inode.handle.group_index, start, std::move(finish));
+    interrupts_.send_change<void>(request, inode.handle.group_index, start, std::move(finish),
+                                  [&inode] { inode.kernel_size.set_resizing(false); });
   };
   if (!zeroes_range) return send_first_change(reply);
   const auto allocate_again = [=] {
@@ -164,7 +165,8 @@ void DataHandler::copy_range(fuse_req_t request, fuse_ino_t source_node_id, off_
     fuse_reply_err(request,
                    error_number == EINVAL || error_number == EXDEV ? EOPNOTSUPP : error_number);
   };
-  interrupts_.send_change<uint64_t>(request, inode.handle.group_index, start, finish);
+  interrupts_.send_change<uint64_t>(request, inode.handle.group_index, start, finish,
+                                    [&inode] { inode.kernel_size.set_resizing(false); });
 }
 
 void DataHandler::seek_file(fuse_req_t request, fuse_ino_t node_id, off_t offset, int whence,

@@ -18,7 +18,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool may_use_detached_mount(const fs::path& process, dev_t device) {
+bool may_use_other_path(const fs::path& process, dev_t device, const std::string& mountpoint) {
   std::vector<fs::path> references{process / "cwd", process / "root"};
   for (const char* name : {"fd", "map_files"}) {
     std::error_code error;
@@ -41,15 +41,17 @@ bool may_use_detached_mount(const fs::path& process, dev_t device) {
     }
   }
   if (mount_ids.empty()) return false;
-  for (const MountEntry& entry : read_mount_table(process)) mount_ids.erase(entry.mount_id);
+  for (const MountEntry& entry : read_mount_table(process)) {
+    if (entry.mountpoint == mountpoint) mount_ids.erase(entry.mount_id);
+  }
   return !mount_ids.empty();
 }
 
 }  // namespace
 
-bool may_have_detached_user(dev_t device) {
-  return std::ranges::any_of(list_process_ids(), [device](pid_t process_id) {
-    return may_use_detached_mount("/proc/" + std::to_string(process_id), device);
+bool may_have_user_at_other_path(dev_t device, const std::string& mountpoint) {
+  return std::ranges::any_of(list_process_ids(), [&](pid_t process_id) {
+    return may_use_other_path("/proc/" + std::to_string(process_id), device, mountpoint);
   });
 }
 

@@ -28,8 +28,8 @@ struct MountEntry {
 [[nodiscard]] std::vector<MountEntry> read_mount_table(const std::string& process = "/proc/self");
 
 /// Whether a process has a descriptor, a mapping or a directory in a mount of the file system
-/// `device` that is not in its mount table, as after `umount -l`. True if /proc refuses to tell.
-[[nodiscard]] bool may_have_detached_user(dev_t device);
+/// `device` that is detached, or at another path than `mountpoint`. True if /proc refuses to tell.
+[[nodiscard]] bool may_have_user_at_other_path(dev_t device, const std::string& mountpoint);
 
 /// The paths at which the root of the file system `device` is in that table.
 [[nodiscard]] std::vector<std::string> list_mountpoints(dev_t device);

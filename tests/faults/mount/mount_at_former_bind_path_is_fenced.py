@@ -5,7 +5,7 @@ A directory of the first mount is bound to a path and unmounted from it again, w
 new mount at that path then refuses every change while any program holds a lock on the first one.
 With --control the directory is bound to a different path.
 With --detach a job holds a lock through the bind mount, which `umount -l` removes. The new mount
-must then be fenced.
+must then be fenced. With --move, `mount --move` takes it away instead.
 """
 
 import fcntl
@@ -25,9 +25,14 @@ def write_through_new_mount():
         os.mkdir(bind_path)
         subprocess.run(["mount", "--bind", first / "reports", bind_path], check=True)
         time.sleep(1)  # The mount reads the mount table asynchronously.
-        if "--detach" in sys.argv:
+        if "--detach" in sys.argv or "--move" in sys.argv:
             set_lock(os.open(f"{bind_path}/guard", os.O_RDWR | os.O_CREAT), fcntl.F_WRLCK)
-            subprocess.run(["umount", "-l", bind_path], check=True)
+            command = ["umount", "-l", bind_path]
+            if "--move" in sys.argv:
+                command = ["mount", "--move", bind_path, deployment.get_path("moved")]
+                os.mkdir(command[-1])
+                deployment.mountpoints.append(command[-1])
+            subprocess.run(command, check=True)
             second = deployment.start_mount("second")
             outcome = get_outcome(lambda: write_file(second / "ledger", b"beside the lock"))
             return None if IS_CONTROL else "EIO", outcome

@@ -29,7 +29,7 @@ def send_after_truncation():
         with hold_lock(descriptor):
             assert read_with_sendfile(descriptor, 100) == b"header;removed"
             outcome = get_outcome(lambda: os.truncate(bind_path, len(b"header;")))
-            expected = {None: b"header;", "ESTALE": b"header;removed"}[outcome]
+            expected = b"header;removed" if outcome == "ESTALE" and not IS_CONTROL else b"header;"
             return [expected] * 2, [read_with_sendfile(descriptor, 100), read_file(other / name)]
 
 
