@@ -55,7 +55,8 @@ class LegacyFiles {
 class Disk {
  public:
   using RecordVisitor = absl::FunctionRef<IoResult<>(std::string_view record)>;
-  using ProgressCallback = absl::FunctionRef<void(double completed_fraction)>;
+  /// Returns whether to continue.
+  using ProgressCallback = absl::FunctionRef<bool(double completed_fraction)>;
 
   virtual ~Disk() = default;
 

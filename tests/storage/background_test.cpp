@@ -76,6 +76,35 @@ TEST(ThrottlingTest, ACheckpointDoesNotWaitForTheWritebackOfLaterBlocks) {
   EXPECT_TRUE(read_all(*store, file_id) == first_data + later_data);
 }
 
+TEST(ThrottlingTest, ClosingTheStoreAbandonsACheckpointThatWaitsForWriteback) {
+  const std::string data(1 << 20, 'a');
+  const auto disk = std::make_shared<MemoryDisk>();
+  std::atomic<bool> was_cancelled = false;
+  std::atomic<bool> has_sealed = false;
+  disk->write_back_hook = [&](Disk::ProgressCallback on_progress) {
+    was_cancelled = wait_until([&] { return !on_progress(0); });
+  };
+  disk->seal_hook = [&] { has_sealed = true; };
+  const StoreOptions options{.log_bytes = 32 << 20};
+  auto store = unwrap(LogStore::open(disk, options));
+  const FileId file_id = create_file(*store, "ledger");
+  constexpr uint64_t kWriteCount = 8;  // The window, and the interval of checkpoints.
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    write_blocking(*store, file_id, index * data.size(), data);
+  }
+  wait_until_durable(*store);
+  ASSERT_TRUE(wait_until([&] { return has_sealed.load(); }));
+  const uint64_t checkpoint_bytes = disk->get_checkpoint_bytes();
+
+  store.reset();
+  EXPECT_TRUE(was_cancelled);
+  EXPECT_EQ(disk->get_checkpoint_bytes(), checkpoint_bytes);
+  disk->write_back_hook = nullptr;
+  disk->crash(1);
+  store = unwrap(LogStore::open(disk, options));
+  EXPECT_TRUE(read_all(*store, file_id) == std::string(kWriteCount * data.size(), 'a'));
+}
+
 TEST(ThrottlingTest, WritebackContinuesWhileACheckpointIsCommitted) {
   const auto disk = std::make_shared<MemoryDisk>();
   std::atomic<bool> may_commit = true;

@@ -68,6 +68,7 @@ bool Checkpointer::handle_written_blocks() {
 // In a group, a checkpoint waits for the commit of its position, unless a caller or a writer would
 // wait for the checkpoint.
 bool Checkpointer::may_commit() {
+  if (is_cancelled()) return false;  // Its blocks may not be synced.
   const LogProgress progress = log_.get_progress();
   const std::lock_guard lock{request_mutex_};
   return pending_checkpoint_->anchor.cursor.position <= progress.committed_position ||
@@ -89,6 +90,7 @@ IoResult<> Checkpointer::prepare_checkpoint() {
   is_committing_ = true;
   state_.disk.seal_blocks();
   write_back_.wait_for_blocks(pending_checkpoint_->anchor.log_offset);
+  if (is_cancelled()) return {};
   if (const auto synced = state_.disk.sync_sealed_blocks(); !synced)
     log_.report_failure(synced.error());
   return {};

@@ -37,6 +37,10 @@ class Checkpointer {
   [[nodiscard]] bool is_complete(const Request& request);
   /// Call after blocks were written. Wakes the writeback, and returns whether `run_step` has work.
   [[nodiscard]] bool handle_written_blocks();
+  /// Abandons the writeback, a checkpoint that waits for it, and all later ones. The log has those
+  /// changes.
+  void cancel_checkpoints() { write_back_.cancel_write_back(); }
+  [[nodiscard]] bool is_cancelled() const { return write_back_.is_cancelled(); }
 
  private:
   [[nodiscard]] bool is_complete(const Request& request, const LogProgress& progress) const;
@@ -44,7 +48,7 @@ class Checkpointer {
   [[nodiscard]] bool is_checkpoint_due(const LogProgress& progress);
   [[nodiscard]] bool may_commit();
   void handle_compaction_result(const IoResult<>& result);
-  /// Encodes `pending_checkpoint_`, and syncs its blocks.
+  /// Encodes `pending_checkpoint_`, and syncs its blocks unless `is_cancelled`.
   IoResult<> prepare_checkpoint();
 
   AppliedState& state_;

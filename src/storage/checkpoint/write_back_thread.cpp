@@ -78,10 +78,11 @@ bool WriteBackThread::run_step() {
       written_back_offset_.notify_all();
     }
     update_write_limit();
+    return !is_cancelled_;
   };
   disk_.write_back_blocks(advance_offset);
   if (const auto written = disk_.check_write_back(); !written) log_.report_failure(written.error());
-  advance_offset(1);
+  advance_offset(1);  // Also after a cancellation, which ends `wait_for_blocks`.
   return true;
 }
 

@@ -20,11 +20,14 @@ class WriteBackThread {
 
   /// Call after frames were applied.
   void wake_if_due(const LogProgress& progress);
-  /// Blocks until the blocks of the applied frames before `log_offset` are written back. One call
-  /// at a time.
+  /// Blocks until the blocks of the applied frames before `log_offset` are written back, or until
+  /// `cancel_write_back`. One call at a time.
   void wait_for_blocks(uint64_t log_offset);
   /// Call after a checkpoint.
   void update_write_limit();
+  /// Leaves the remaining blocks unwritten, for good.
+  void cancel_write_back() { is_cancelled_ = true; }
+  [[nodiscard]] bool is_cancelled() const { return is_cancelled_; }
 
  private:
   [[nodiscard]] bool is_due(const LogProgress& progress) const;
@@ -36,6 +39,7 @@ class WriteBackThread {
   /// An estimate while a step is in progress.
   std::atomic<uint64_t> written_back_offset_;
   std::atomic<uint64_t> awaited_offset_ = 0;
+  std::atomic<bool> is_cancelled_ = false;
   std::mutex limit_mutex_;  ///< Keeps an older limit from replacing a newer one.
   Worker worker_;
 };

@@ -247,15 +247,17 @@ void BlockFiles::write_back_until(uint64_t end_size, Disk::ProgressCallback on_p
   lock.unlock();
   std::deque<UnsyncedWrites::Batch> started_batches;
   uint64_t started_cost = 0;
+  bool may_continue = true;
   const auto finish_batch = [&] {
     const UnsyncedWrites::Batch batch = started_batches.front();
     started_batches.pop_front();
     started_cost -= batch.cost;
     write_back_range(batch.extent, SYNC_FILE_RANGE_WAIT_AFTER);
-    on_progress(static_cast<double>(std::min(batch.end_size, end_size) - start_size) /
-                static_cast<double>(end_size - start_size));
+    may_continue &=
+        on_progress(static_cast<double>(std::min(batch.end_size, end_size) - start_size) /
+                    static_cast<double>(end_size - start_size));
   };
-  while (true) {
+  while (may_continue) {
     lock.lock();
     const auto batch = unsynced_writes_.take_batch(end_size, kBatchCost);
     lock.unlock();
@@ -299,7 +301,7 @@ IoResult<> BlockFiles::sync_sealed_blocks() {
   std::unique_lock lock{mutex_};
   const uint64_t sealed_size = unsynced_writes_.get_sealed_size();
   lock.unlock();
-  write_back_until(sealed_size, [](double) {});
+  write_back_until(sealed_size, [](double) { return true; });
   lock.lock();
   const std::vector<DataExtent> ranges = unsynced_writes_.take_sync_ranges();
   lock.unlock();

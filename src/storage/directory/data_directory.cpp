@@ -174,7 +174,7 @@ class DataDirectory final : public Disk {
   }
   void write_back_blocks(ProgressCallback on_progress) override {
     block_files_->write_back_blocks(on_progress);
-    history_files_->write_back_blocks([](double) {});
+    history_files_->write_back_blocks([](double) { return true; });
   }
   IoResult<> check_write_back() override {
     return history_files_->check_write_back().and_then(

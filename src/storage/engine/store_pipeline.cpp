@@ -74,6 +74,7 @@ StorePipeline::StorePipeline(AppliedState& applied, StoreState& state, const Sto
 
 StorePipeline::~StorePipeline() {
   stop();
+  if (checkpointer_) checkpointer_->cancel_checkpoints();
   stop_disk_workers();
 }
 
@@ -374,7 +375,7 @@ bool StorePipeline::run_maintenance_step() {
   const auto byte_count = migrator_.migrate_data(space_.get_spare_bytes());
   if (!byte_count) return false;
   if (*byte_count == 0) return true;
-  applied_.disk.write_back_blocks([](double) {});
+  applied_.disk.write_back_blocks([this](double) { return !checkpointer_->is_cancelled(); });
   if (const auto written = applied_.disk.check_write_back(); !written)
     log_.report_failure(written.error());
   space_.refresh_space();

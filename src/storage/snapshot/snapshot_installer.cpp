@@ -119,7 +119,7 @@ class SnapshotInstallerImpl final : public SnapshotInstaller {
     RANGEFS_RETURN_IF_ERROR(state_->publish_changes());
     while (archiver_->archive_versions()) {
     }
-    disk_->write_back_blocks([](double) {});
+    disk_->write_back_blocks([](double) { return true; });
     if (chunk->is_last) {
       RANGEFS_RETURN_IF_ERROR(complete_installation(chunk->cursor));
       return true;
