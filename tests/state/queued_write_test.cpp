@@ -1,5 +1,6 @@
 // Writes that the store has refused.
 
+#include "state/model/write_retry_queue.h"
 #include "state/protocol_fixture.h"
 
 namespace rangefs::nfs {
@@ -81,6 +82,25 @@ TEST_F(QueuedWriteTest, TheRetriesOfOneFileRunInOrder) {
   first_retry();
   EXPECT_EQ(first.get_reply(first_xid).status, Status::kOk);
   EXPECT_EQ(second.get_reply(second_xid).status, Status::kOk);
+}
+
+TEST(WriteRetryQueueTest, ATaskRunsManyRetriesOfItsFile) {
+  struct DeferringConnection : Connection {
+    void send_record(std::string_view /*record*/) override {}
+    void close_connection() override {}
+    void run_task(std::function<void()>&& task) override { tasks.push_back(std::move(task)); }
+    std::deque<std::function<void()>> tasks;
+  } connection;
+  const auto queue = std::make_shared<WriteRetryQueue>();
+  size_t retry_count = 0;
+  for (size_t index = 0; index < 3 * WriteRetryQueue::kMaxRetriesPerTask; ++index) {
+    queue->add_retry(1, connection, [&, index] { EXPECT_EQ(retry_count++, index); });
+  }
+  for (size_t task_count = 1; task_count <= 3; ++task_count) {
+    ASSERT_EQ(connection.tasks.size(), task_count);
+    connection.tasks.back()();
+    EXPECT_EQ(retry_count, task_count * WriteRetryQueue::kMaxRetriesPerTask);
+  }
 }
 
 }  // namespace

@@ -17,18 +17,21 @@ void WriteRetryQueue::add_retry(FileId file_id, Connection& connection,
 void WriteRetryQueue::schedule_retry(FileId file_id, const Entry& entry) {
   entry.connection->run_task([queue = shared_from_this(), file_id, retry = entry.retry] {
     retry();
-    queue->schedule_next_retry(file_id);
+    queue->run_later_retries(file_id);
   });
 }
 
-void WriteRetryQueue::schedule_next_retry(FileId file_id) {
-  std::unique_lock lock{mutex_};
-  const auto file = later_entries_.find(file_id);
-  if (file->second.empty()) return later_entries_.erase(file);
-  const Entry entry = std::move(file->second.front());
-  file->second.pop_front();
-  lock.unlock();
-  schedule_retry(file_id, entry);
+void WriteRetryQueue::run_later_retries(FileId file_id) {
+  for (size_t retry_count = 1;; ++retry_count) {
+    std::unique_lock lock{mutex_};
+    const auto file = later_entries_.find(file_id);
+    if (file->second.empty()) return later_entries_.erase(file);
+    const Entry entry = std::move(file->second.front());
+    file->second.pop_front();
+    lock.unlock();
+    if (retry_count == kMaxRetriesPerTask) return schedule_retry(file_id, entry);
+    entry.retry();
+  }
 }
 
 }  // namespace rangefs
