@@ -345,16 +345,6 @@ void AttributeHandler::set_attributes(fuse_req_t request, fuse_ino_t node_id, st
     const auto attributes = substitute_if_removed(inode, std::move(result), changes);
     if (inode.directory_id) directory_cache_.record_change(inode);
     if (!attributes) return reply_error(request, attributes.error());
-    // With an unchanged size, the kernel waits for no page. The refresh lowers it afterwards.
-    if (changes.size && *changes.size < inode.kernel_size.get_latest() &&
-        coherence_.is_open_for_reading(inode) &&
-        !inode.writable_files.get_any_file().is_delegated()) {
-      inode.wal_index_memory.truncate_bytes(*changes.size);
-      if (inode.is_mapped) inode.mapped_file->clear_failures(*changes.size);
-      coherence_.mark_size_stale(inode);
-      reply_changed_attributes(request, inode, *attributes);
-      return coherence_.start_refresh(inode);
-    }
     if (changes.size) record_truncation(coherence_, inode, *changes.size, later_size);
     reply_changed_attributes(request, inode, *attributes);
   };
