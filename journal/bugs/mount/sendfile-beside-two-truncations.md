@@ -17,7 +17,10 @@ An error gives a mapping SIGBUS for bytes that exist, and one page serves both k
 A server that asked each mount before it truncated would avoid the state, at a round trip for each truncation and only for mounts that answer. That was not built.
 
 I first claimed that the mount alone has no fix. A second model refuted that, from reading: `fuse_do_setattr` waits for pages only if the reply changes the size. The mount could reply with the kernel's present size, and refresh it afterwards.
-That was not built either. After every such `ftruncate`, and not only in this race, an append would get a wrong file position or `EINTR` until the refresh. It would not cover `FALLOC_FL_ZERO_RANGE` or `copy_file_range`.
+
+**Failed attempt:** Commit 42352a92 does that for a shared file that is open for reading, and the open case passed. But the rule must apply to each such shrinking, because the page read can begin after the reply.
+With no other client active, `ftruncate` to 0 and an append then left a wrong file position in 699 of 1,000 rounds, against none before (one run each). Refusing those appends with `EINTR` would fail correct programs as often.
+A `sendfile` after the `ftruncate` also had the old size in 506 rounds; a drop of pages before the reply, which the prototype lacks, should prevent that. It would not cover `FALLOC_FL_ZERO_RANGE` or `copy_file_range`.
 
 A local disk has a similar fault: on ext4 and tmpfs, a `sendfile` of 4,096 bytes into a pipe and then a truncation to 8 delivered 4,088 zeros. But there the `sendfile` has to begin first.
 
