@@ -6,6 +6,7 @@ new mount at that path then refuses every change while any program holds a lock 
 With --control the directory is bound to a different path.
 With --detach a job holds a lock through the bind mount, which `umount -l` removes. The new mount
 must then be fenced. With --move, `mount --move` takes it away instead.
+With --container the first mount has its own PID namespace, so its callers cannot be examined.
 """
 
 import fcntl
@@ -14,12 +15,14 @@ import subprocess
 import sys
 import time
 
-from harness import IS_CONTROL, Deployment, common, get_outcome, run_scenario, set_lock, write_file
+from harness import (IS_CONTROL, UNTRACEABLE_PREFIX, Deployment, common, get_outcome, run_scenario,
+                     set_lock, write_file)
 
 
 def write_through_new_mount():
     with Deployment() as deployment:
-        first = deployment.start_mount("first")
+        prefix = UNTRACEABLE_PREFIX if "--container" in sys.argv else ()
+        first = deployment.start_mount("first", prefix=prefix)
         os.mkdir(first / "reports")
         bind_path = deployment.get_path("unrelated" if IS_CONTROL else "second")
         os.mkdir(bind_path)
