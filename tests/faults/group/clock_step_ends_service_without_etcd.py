@@ -6,7 +6,7 @@ counts as time without service, so it hands over at once. Nobody can claim the n
 
 To force that order, the primary loses etcd first. With --unforced all lose it together, and the
 script repeats the outage until the primary notices it first.
-With --stall the members are paused for 1.5 s instead. With --control their clocks do not step.
+With --stall the members are paused for 1.5 s instead. With --control neither happens.
 """
 
 import pathlib
@@ -50,7 +50,7 @@ def run_test(group):
     group.start_members("abc", wrapper=wrapper)
     group.wait_for_primary()
     wait_until(lambda: begin_outage(group), "an outage that the primary notices first", 120)
-    if "--stall" in sys.argv:
+    if "--stall" in sys.argv and not IS_CONTROL:
         group.send_signal("abc", signal.SIGSTOP)
         time.sleep(1.5)
         group.send_signal("abc", signal.SIGCONT)
