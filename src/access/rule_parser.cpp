@@ -28,7 +28,8 @@ struct RuleError : std::runtime_error {
 
 class RuleParser {
  public:
-  explicit RuleParser(const toml::table& table) : table_(table) {}
+  RuleParser(const toml::table& table, DefectivePatterns defective_patterns)
+      : table_(table), defective_patterns_(defective_patterns) {}
 
   ClientRule parse_rule() {
     for (const auto& [key, node] : table_) {
@@ -108,7 +109,7 @@ class RuleParser {
     rule_.certificates = read_texts("certificate");
     for (const std::string& subject : rule_.certificates) {
       const auto defect = find_pattern_defect(subject);
-      if (!defect) continue;
+      if (!defect || defective_patterns_ == DefectivePatterns::kKeep) continue;
       reject("certificate",
              fmt::format("\"{}\" is not a subject such as \"CN=desktop-17,O=Firm\", as printed by "
                          "`openssl x509 -noout -subject -nameopt RFC2253` after \"subject=\": {}",
@@ -201,28 +202,32 @@ class RuleParser {
   }
 
   const toml::table& table_;
+  DefectivePatterns defective_patterns_;
   ClientRule rule_;
 };
 
 }  // namespace
 
-tl::expected<ClientRules, std::string> parse_client_rules(const toml::node& tables) try {
+tl::expected<ClientRules, std::string> parse_client_rules(
+    const toml::node& tables, DefectivePatterns defective_patterns) try {
   if (!tables.is_array_of_tables()) {
     throw RuleError(tables, "client", "start each rule with a line [[client]]");
   }
   ClientRules rules;
   for (const toml::node& table : *tables.as_array()) {
-    rules.append_rule(RuleParser{*table.as_table()}.parse_rule());
+    rules.append_rule(RuleParser{*table.as_table(), defective_patterns}.parse_rule());
   }
   return rules;
 } catch (const RuleError& error) {
   return tl::make_unexpected(error.what());
 }
 
-tl::expected<ClientRules, std::string> parse_client_rule_text(const std::string& text,
-                                                              const std::string& source_name) try {
+tl::expected<ClientRules, std::string> parse_client_rule_text(
+    const std::string& text, const std::string& source_name,
+    DefectivePatterns defective_patterns) try {
   const toml::table table = toml::parse(text, std::string{source_name});
-  return table.contains("client") ? parse_client_rules(*table.get("client")) : ClientRules{};
+  return table.contains("client") ? parse_client_rules(*table.get("client"), defective_patterns)
+                                  : ClientRules{};
 } catch (const toml::parse_error& error) {
   return tl::make_unexpected(fmt::format("{}: {}", source_name, error.description()));
 }

@@ -221,8 +221,11 @@ std::string AccessService::get_own_rule_text() const {
 }
 
 void AccessService::inherit_rules(const std::string& rule_text) {
-  auto rules = parse_client_rule_text(rule_text, "the shared rules");
+  // Release 0.5.0 accepts and shares such patterns. They match no client in either release.
+  auto rules = parse_client_rule_text(rule_text, "the shared rules", DefectivePatterns::kKeep);
+  const auto checked_rules = parse_client_rule_text(rule_text, "the shared rules");
   std::unique_lock lock{mutex_};
+  inheritance_warning_ = rules && !checked_rules ? checked_rules.error() : "";
   inheritance_error_ = rules ? "" : rules.error();
   inherited_rules_ = std::move(rules).value_or(ClientRules{});
   if (!inheritance_error_.empty()) {
@@ -283,6 +286,9 @@ void AccessService::check_health(Health& health) const {
   }
   if (!inheritance_error_.empty() && own_rule_text_.empty()) {
     health.problems.push_back("all clients are refused: " + inheritance_error_);
+  }
+  if (!inheritance_warning_.empty() && own_rule_text_.empty()) {
+    health.warnings.push_back("a pattern matches no client: " + inheritance_warning_);
   }
 }
 

@@ -77,6 +77,7 @@ class AccessService {
   std::atomic<TimePoint> lookup_progress_time_;
   uint64_t expired_version_ = 0;  ///< Of the settings in effect without the database, or 0.
   std::string inheritance_error_;
+  std::string inheritance_warning_;
   std::string reload_warning_;
   CopyWaiter wait_for_copy_;
 
