@@ -4,6 +4,9 @@
 
 **Symptom.** A fenced host unmounted within 6 s of a server restart. Its changes gave `EIO` after any number of remounts.
 
+The same tester found a second form (86.2). A host closed a file, the server crashed within a second, and the host unmounted. The grace period
+ended without it, so it was fenced although it had lost nothing.
+
 **Cause.** Linux does not recover a mount in order to unmount it, so its DESTROY_CLIENTID had the earlier instance's client ID. The server ignored that
 request. The fence then waited for the end of a mount that no longer existed.
 
@@ -12,4 +15,6 @@ request. The fence then waited for the end of a mount that no longer existed.
 **Cost.** The fix of 63.2 had rejected this, because two mounts with different transports can share a client ID. If one of them is stalled, the other's
 unmount ends the fence. By reading, it already did so once it had recovered, because the row follows the first mount that presents the stale ID.
 
-**Tests.** `wire/remount_after_restart_keeps_kernel_fence`, `KernelFenceTest.EndsAtAnUnmountWithTheClientIdFromBeforeARestart`.
+**What remains.** In the second form, others still wait the whole grace period for that file.
+
+**Tests.** `wire/unmount_after_restart_fences_kernel_client`, `wire/remount_after_restart_keeps_kernel_fence`, `KernelFenceTest.EndsAtAnUnmountWithTheClientIdFromBeforeARestart`.

@@ -6,6 +6,7 @@
 #include "state/arbitration/directory_recalls.h"
 #include "state/arbitration/holders.h"
 #include "state/model/file_waits.h"
+#include "state/recovery/restore_marks.h"
 #include "storage/schema/tables.h"
 
 namespace rangefs {
@@ -109,9 +110,8 @@ Status LinkMutation::wait_for_other_conflicts() {
 }
 
 NfsResult<LogPosition> LinkMutation::change_store(Store& store) {
-  // A restore recreates links in any order. Only root gains anything by imitating its name.
-  const bool is_restore = compound_.caller.uid == 0 &&
-                          compound_.get_client().name.owner.starts_with(kRestoreClientName);
+  // A restore recreates links in any order.
+  const bool is_restore = is_restore_call(compound_);
   return convert_result(store.link_file(file_.file_id, entry_.directory.file_id, entry_.name,
                                         compound_.get_call_record(), is_restore));
 }

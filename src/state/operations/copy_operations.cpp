@@ -21,8 +21,7 @@ NfsResult<std::string> read_source(Compound& compound, const nfs::CopyArgs& args
   const size_t size = std::min<uint64_t>(count, kMaxIoSize);
   RANGEFS_RETURN_IF_ERROR(
       admit_read(compound, *file, metadata, args.source_stateid, get_io_range(offset, size)));
-  RANGEFS_RETURN_IF_ERROR(
-      check_restore_mark_for_read(compound.get_server(), *file, compound.get_client()));
+  RANGEFS_RETURN_IF_ERROR(check_restore_mark_for_read(compound, *file));
   if (offset > metadata.size || count > remaining_size) {
     // Linux limits the range to its own size, which includes buffered writes beyond that range.
     // Only after NFS4ERR_XDEV does it copy the data itself and still use COPY for later calls.

@@ -39,8 +39,7 @@ Status execute_operation(Compound& compound, const nfs::ReadArgs& args) {
   RANGEFS_ASSIGN_OR_RETURN(metadata, store.get_metadata(file->id));
   RANGEFS_RETURN_IF_ERROR(
       admit_read(compound, *file, metadata, args.stateid, get_io_range(args.offset, args.count)));
-  RANGEFS_RETURN_IF_ERROR(
-      check_restore_mark_for_read(compound.get_server(), *file, compound.get_client()));
+  RANGEFS_RETURN_IF_ERROR(check_restore_mark_for_read(compound, *file));
 
   XdrWriter& reply = compound.reply;
   const size_t header_offset = reply.get_size();

@@ -222,7 +222,7 @@ Status execute_operation(Compound& compound, const nfs::LockArgs& args) {
   }
   const LockRequest request{owner, lock};
   RANGEFS_RETURN_IF_ERROR(arbitrate_lock(compound, *file, args, request));
-  if (is_refused_by_restore_mark(*file, client)) {
+  if (is_refused_by_restore_mark(compound, *file)) {
     wake_lock_waiters(*compound.context, *file, lock.range);
     return Status::kIo;
   }

@@ -8,6 +8,7 @@
 #include "state/model/stateids.h"
 #include "state/operations/directory_page.h"
 #include "state/operations/snapshot_files.h"
+#include "state/recovery/restore_marks.h"
 
 namespace rangefs {
 namespace {
@@ -152,10 +153,7 @@ bool is_snapshot_operation(Compound& compound, Op op, std::string_view entry_nam
   }
   if (entry_name != kSnapshotDirectoryName || !names_entry(op)) return false;
   // A restore recreates an imported entry of that name, so it sees no snapshot directory.
-  if (compound.caller.uid == 0 &&
-      compound.get_client().name.owner.starts_with(kRestoreClientName)) {
-    return false;
-  }
+  if (is_restore_call(compound)) return false;
   const auto entry = compound.get_store().lookup_name(compound.current.file_id, entry_name);
   return compound.progress.names_snapshot_directory =
              !entry && entry.error() == StoreError::kNotFound;

@@ -57,10 +57,9 @@ std::vector<FileId> list_restore_marks(ServerState& server) {
   return file_ids;
 }
 
-Status check_restore_mark_for_read(const ServerState& server, const FileState& file,
-                                   const Client& client) {
-  if (!is_refused_by_restore_mark(file, client)) return Status::kOk;
-  return is_running(server, find_restore(file)) ? Status::kDelay : Status::kIo;
+Status check_restore_mark_for_read(const Compound& compound, const FileState& file) {
+  if (!is_refused_by_restore_mark(compound, file)) return Status::kOk;
+  return is_running(compound.get_server(), find_restore(file)) ? Status::kDelay : Status::kIo;
 }
 
 void load_restore_marks(ServerState& server) {

@@ -4,7 +4,7 @@
 // after its last. Only a restore can lock or read a marked file, and nobody gets a delegation of
 // it. So no program sees a mixture of two versions, even after a crash of either process.
 
-#include "state/model/server_state.h"
+#include "state/model/compound.h"
 
 namespace rangefs {
 
@@ -19,15 +19,18 @@ std::vector<FileId> list_restore_marks(ServerState& server);
 
 void load_restore_marks(ServerState& server);
 
-/// A client that imitates the name gains only a lock on, or a read of, a file that it may open
-/// anyway.
-inline bool is_refused_by_restore_mark(const FileState& file, const Client& client) {
-  return file.has_restore_mark && !client.name.owner.starts_with(kRestoreClientName);
+/// Any client can choose its name, so the caller must also be root.
+inline bool is_restore_call(const Compound& compound) {
+  return compound.caller.uid == 0 &&
+         compound.get_client().name.owner.starts_with(kRestoreClientName);
+}
+
+inline bool is_refused_by_restore_mark(const Compound& compound, const FileState& file) {
+  return file.has_restore_mark && !is_restore_call(compound);
 }
 
 /// For a READ of a marked file: kDelay while a restore with a lease has it locked, and kIo
 /// afterwards. Requires the file's mutex.
-Status check_restore_mark_for_read(const ServerState& server, const FileState& file,
-                                   const Client& client);
+Status check_restore_mark_for_read(const Compound& compound, const FileState& file);
 
 }  // namespace rangefs
