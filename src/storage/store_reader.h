@@ -63,7 +63,8 @@ class StoreReader {
   /// Ends the reservation that a woken change has: see `Store::queue_write`.
   virtual void end_reservation(WriteTicket ticket) = 0;
   /// Runs `callback` once, on a store thread, when a retry of the read can make progress, or with
-  /// `has_failed` if a part of the range is unreadable.
+  /// `has_failed` if a part of the range is unreadable. With an empty `callback` it is a hint,
+  /// which is dropped while thousands of reads are queued.
   virtual void prefetch_range(FileId file_id, uint64_t offset, size_t length,
                               std::function<void(bool has_failed)> callback) = 0;
   /// The first range of 4 KiB blocks at or after `offset` that may hold data, clipped to the file

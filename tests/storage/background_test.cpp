@@ -187,6 +187,19 @@ TEST(BurstTest, OnlySmallFramesAreCopied) {
   EXPECT_EQ(count_log_writes(4 << 10, /*is_burst=*/true), 2);
 }
 
+TEST(PrefetchTest, TheQueueOfHintsIsBounded) {
+  const auto store = unwrap(
+      LogStore::open(std::make_shared<MemoryDisk>(), {.has_threads = false, .log_bytes = 8 << 20}));
+  const FileId file_id = create_file(*store, "ledger");
+  for (int count = 0; count < 10'000; ++count) store->prefetch_range(file_id, 0, 1, {});
+  bool has_run_callback = false;
+  store->prefetch_range(file_id, 0, 1, [&](bool) { has_run_callback = true; });
+  int read_count = 0;
+  while (store->run_task(StoreTask::kPrefetch)) ++read_count;
+  EXPECT_LT(read_count, 5'000);
+  EXPECT_TRUE(has_run_callback);
+}
+
 TEST(PrefetchTest, ARepairDelaysNoOtherColdRead) {
   constexpr uint64_t kRecordCount = 400;
   const auto disk = std::make_shared<MemoryDisk>();

@@ -22,7 +22,7 @@ std::string read_leased_record(Compound& compound, FileState& file, LockRange ra
   std::string data(range.get_length(), '\0');
   const auto outcome = store.read_file(file.id, range.first, data);
   if (!outcome && outcome.error() == StoreError::kWouldBlock) {
-    store.prefetch_range(file.id, range.first, data.size(), [](bool /*has_failed*/) {});
+    store.prefetch_range(file.id, range.first, data.size(), /*callback=*/{});
   }
   if (!outcome || outcome->byte_count < data.size() ||
       get_read_dependency(compound, file, outcome->position) > store.get_durable_position() ||

@@ -21,6 +21,8 @@ ReadPrefetcher::ReadPrefetcher(AppliedState& state, RangeLoader load_range, bool
       queue_("store-prefetch", has_threads ? kMaxThreadCount : 0) {}
 
 void ReadPrefetcher::queue_read(Read read) {
+  // Any other read belongs to a waiting request, and those are limited.
+  if (!read.callback && read_count_ >= kMaxThreadCount * kMaxBatchSize) return;
   ++read_count_;
   if (!has_threads_ || read.extent.length > kMaxBatchedReadSize) {
     return queue_single_read(std::move(read));
@@ -73,7 +75,7 @@ void ReadPrefetcher::load_batch(std::span<Read> reads) {
 
 void ReadPrefetcher::complete_read(const Read& read, bool has_failed) {
   --read_count_;
-  read.callback(has_failed);
+  if (read.callback) read.callback(has_failed);
 }
 
 }  // namespace rangefs
