@@ -23,7 +23,7 @@ def read_memory_mib(server):
 
 
 def run(workspace):
-    options = ["--log-size-mib", "16", "--lease-seconds=2"]
+    options = ["--log-size-mib", "16", "--lease-seconds=300"]
     server = Server(workspace, workspace.mount_tmpfs(800) + "/data", options)
     client = server.start().connect()
     directory = client.create_directory("spool")
