@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/path_syntax.h"
 #include "state/model/server_options.h"
 
 namespace rangefs {
@@ -20,7 +21,11 @@ StoreResult<NamedFile> resolve_path(const Store& store, std::string_view path) {
     const auto child_id = store.lookup_name(file.file_id, component.native());
     if (!child_id) return tl::make_unexpected(child_id.error());
     file = {*child_id, file.path + "/" + component.native()};
-    if (is_referral(store.get_metadata(file.file_id).value_or(FileMetadata{}))) break;
+    if (is_referral(store.get_metadata(file.file_id).value_or(FileMetadata{}))) return file;
+  }
+  const auto metadata = store.get_metadata(file.file_id);
+  if (metadata && metadata->type != FileType::kDirectory && requires_directory(path)) {
+    return tl::make_unexpected(StoreError::kNotDirectory);
   }
   return file;
 }

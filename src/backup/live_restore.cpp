@@ -13,6 +13,7 @@
 #include "backup/live_file.h"
 #include "backup/sqlite_files.h"
 #include "backup/store_access.h"
+#include "base/path_syntax.h"
 #include "state/model/server_options.h"
 #include "storage/blocks/block_map.h"
 #include "storage/format.h"
@@ -151,6 +152,15 @@ class LiveRestore {
   IoResult<> plan_path() {
     const auto components = resolve_view_path(source_, options_.source_path);
     RANGEFS_RETURN_IF_ERROR(components);
+    const auto source = source_.get_metadata(components->back().file_id);
+    for (const std::string& path : {options_.source_path, options_.target_path}) {
+      if (source && source->type != FileType::kDirectory && requires_directory(path)) {
+        return make_io_error(IoErrorKind::kInvalid,
+                             "the path {} names a directory, but the restored file is not one; end "
+                             "the path with the file's name",
+                             path);
+      }
+    }
     const bool is_in_place = options_.target_path.empty();
     const auto names = split_store_path(is_in_place ? options_.source_path : options_.target_path);
     RANGEFS_RETURN_IF_ERROR(names);

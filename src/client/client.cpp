@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/path_syntax.h"
 #include "client/core/change_requests.h"
 #include "client/core/directory_lease_request.h"
 #include "client/core/namespace_requests.h"
@@ -42,6 +43,20 @@ Target parse_path(std::string_view path) {
     if (component != ".") location.components.emplace_back(component);
   }
   return {std::move(location), path};
+}
+
+/// An open of a path that requires a directory always fails. It gets the final name ".", so that
+/// the server checks the type before it refuses that name, within the open's timeout.
+Target parse_open_path(std::string_view path, const OpenOptions& options) {
+  Target target = parse_path(path);
+  if (!target.location || target.location->components.empty() || !requires_directory(path)) {
+    return target;
+  }
+  if (options.creation != Creation::kOpenExisting && path.ends_with('/')) {
+    return {tl::make_unexpected(make_errno_error(EISDIR)), path};
+  }
+  target.location->components.emplace_back(".");
+  return target;
 }
 
 Target make_entry_target(const Handle& directory, std::string_view name) {
@@ -114,6 +129,14 @@ Result<Node> lookup_target(Driver& driver, Target target, const Caller& caller) 
 void start_open(Driver& driver, TimePoint now, RequestId id, Result<Location> target,
                 const OpenOptions& options, Callback<OpenReference> callback) {
   if (!target) return callback(tl::make_unexpected(target.error()));
+  if (!target->components.empty() && target->components.back() == ".") {  // See parse_open_path.
+    callback = [done = std::move(callback)](Result<OpenReference> open) {
+      if (!open && open.error().nfs_status == static_cast<uint32_t>(nfs::Status::kBadName)) {
+        open = tl::make_unexpected(make_errno_error(EISDIR));
+      }
+      done(std::move(open));
+    };
+  }
   // The lock's timeout bounds the whole call, including the way through referrals.
   Timeout timeout = options.timeout > kNoWait ? options.timeout : kWaitForever;
   if (options.first_lock && options.first_lock->timeout > kNoWait) {
@@ -197,6 +220,10 @@ tl::unexpected<Error> make_cross_volume_error(std::string_view name) {
   return tl::make_unexpected(make_errno_error(EXDEV, std::string{name}));
 }
 
+tl::unexpected<Error> make_not_directory_error(std::string_view path) {
+  return tl::make_unexpected(make_errno_error(ENOTDIR, std::string{path}));
+}
+
 struct Entry {
   Handle directory;
   std::string_view name;
@@ -214,6 +241,16 @@ Result<Entry> resolve_parent(Driver& driver, std::string_view path, const Caller
       });
 }
 
+/// Fails unless `entry` is a directory, which `path` requires.
+Result<void> check_directory(Driver& driver, const Entry& entry, std::string_view path,
+                             const Caller& caller) {
+  return lookup_target(driver, make_entry_target(entry.directory, entry.name), caller)
+      .and_then([&](const Node& node) -> Result<void> {
+        if (node.attributes.type == FileType::kDirectory) return {};
+        return make_not_directory_error(path);
+      });
+}
+
 Result<Node> create_entry(Driver& driver, const Entry& entry,
                           const NodeSpecification& specification, const Caller& caller,
                           std::optional<FenceStamp> stamp) {
@@ -226,9 +263,9 @@ Result<Node> create_entry(Driver& driver, const Entry& entry,
 }
 
 Result<void> remove_entry(Driver& driver, const Entry& entry, const Caller& caller,
-                          std::optional<FenceStamp> stamp) {
+                          std::optional<FenceStamp> stamp, const NameOptions& options = {}) {
   return call_on_entry<void>(driver, entry.directory, entry.name, [&](CoreState& core, auto done) {
-    remove_entry(core, entry.directory, std::string{entry.name}, caller, std::move(done), {},
+    remove_entry(core, entry.directory, std::string{entry.name}, caller, std::move(done), options,
                  stamp);
   });
 }
@@ -260,7 +297,7 @@ Client::~Client() { shut_down(); }
 void Client::shut_down() { driver_->shut_down(); }
 
 Result<File> Client::open(std::string_view path, const OpenOptions& options) {
-  return open_target(driver_, parse_path(path), options);
+  return open_target(driver_, parse_open_path(path, options), options);
 }
 
 Result<File> Client::open_at(const Handle& directory, std::string_view name,
@@ -274,7 +311,7 @@ Result<File> Client::open_handle(const Handle& file, const OpenOptions& options)
 
 RequestId Client::open_async(std::string_view path, const OpenOptions& options,
                              Callback<File> callback) {
-  return open_target_async(driver_, parse_path(path), options, std::move(callback));
+  return open_target_async(driver_, parse_open_path(path, options), options, std::move(callback));
 }
 
 RequestId Client::open_at_async(const Handle& directory, std::string_view name,
@@ -297,7 +334,11 @@ void Client::end_batch() { driver_->end_batch(); }
 bool Client::poll_replies() { return driver_->poll_replies(); }
 
 Result<Node> Client::resolve_path(std::string_view path, const Caller& caller) {
-  return lookup_target(*driver_, parse_path(path), caller);
+  Result<Node> node = lookup_target(*driver_, parse_path(path), caller);
+  if (node && requires_directory(path) && node->attributes.type != FileType::kDirectory) {
+    return make_not_directory_error(path);
+  }
+  return node;
 }
 
 Result<Node> Client::lookup(const Handle& directory, std::string_view name, const Caller& caller) {
@@ -457,6 +498,9 @@ Result<void> Client::rename(const Handle& source_directory, std::string_view sou
 
 Result<Node> Client::create_path(std::string_view path, const NodeSpecification& specification,
                                  const Caller& caller) {
+  if (requires_directory(path) && specification.type != FileType::kDirectory) {
+    return make_not_directory_error(path);
+  }
   const FenceStamp stamp = get_fence_stamp(*driver_);
   return repeat_while_stale([&] {
     return resolve_parent(*driver_, path, caller).and_then([&](const Entry& entry) {
@@ -467,9 +511,13 @@ Result<Node> Client::create_path(std::string_view path, const NodeSpecification&
 
 Result<void> Client::remove_path(std::string_view path, const Caller& caller) {
   const FenceStamp stamp = get_fence_stamp(*driver_);
-  return repeat_while_stale([&] {
-    return resolve_parent(*driver_, path, caller).and_then([&](const Entry& entry) {
-      return remove_entry(*driver_, entry, caller, stamp);
+  return repeat_while_stale([&]() -> Result<void> {
+    const Result<Entry> entry = resolve_parent(*driver_, path, caller);
+    if (!entry) return tl::make_unexpected(entry.error());
+    if (!requires_directory(path)) return remove_entry(*driver_, *entry, caller, stamp);
+    // A server without the extensions ignores `is_directory`.
+    return check_directory(*driver_, *entry, path, caller).and_then([&] {
+      return remove_entry(*driver_, *entry, caller, stamp, {.is_directory = true});
     });
   });
 }
@@ -480,9 +528,13 @@ Result<void> Client::rename_path(std::string_view source_path, std::string_view 
   return repeat_while_stale([&]() -> Result<void> {
     const Result<Entry> source = resolve_parent(*driver_, source_path, caller);
     if (!source) return tl::make_unexpected(source.error());
-    return resolve_parent(*driver_, target_path, caller).and_then([&](const Entry& target) {
-      return rename_entry(*driver_, *source, target, caller, stamp);
-    });
+    const Result<Entry> target = resolve_parent(*driver_, target_path, caller);
+    if (!target) return tl::make_unexpected(target.error());
+    if (requires_directory(source_path) || requires_directory(target_path)) {
+      const std::string_view path = requires_directory(source_path) ? source_path : target_path;
+      if (auto checked = check_directory(*driver_, *source, path, caller); !checked) return checked;
+    }
+    return rename_entry(*driver_, *source, *target, caller, stamp);
   });
 }
 
