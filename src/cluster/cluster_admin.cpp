@@ -29,8 +29,7 @@ T get_or_throw(ClusterResult<T> result) {
   return std::move(*result);
 }
 
-VolumeMapClient create_map_client(const std::filesystem::path& group_config) {
-  const GroupConfig config = get_or_throw(load_group_config(group_config));
+VolumeMapClient create_map_client(const GroupConfig& config) {
   const Duration timeout = kEtcdTimeout / std::ssize(config.etcd.endpoints);
   return {config.etcd, config.root_group,
           std::max<Duration>(timeout, VolumeMapClient::kDefaultTimeout)};
@@ -84,6 +83,24 @@ const MemberProbe* find_primary(const std::vector<MemberProbe>& members) {
   return primary == members.end() ? nullptr : &*primary;
 }
 
+/// Whether no member of the group answers and no client needs it. The map keeps such a group.
+bool is_retired(const VolumeMap& map, const std::string& root_group, const std::string& name,
+                const std::vector<MemberProbe>& members) {
+  const auto has_answered = [](const MemberProbe& member) {
+    return member.status.get().has_value();
+  };
+  const auto is_on_group = [&](const VolumeEntry& volume) {
+    return volume.group == name && volume.state != VolumeState::kFailed;
+  };
+  const auto may_be_on_group = [&](const auto& entry) {
+    return entry.second.group == name ||
+           std::ranges::count(map.list_serving_former_groups(entry.first), name) > 0;
+  };
+  return name != root_group && std::ranges::none_of(members, has_answered) &&
+         std::ranges::none_of(map.volumes, is_on_group) &&
+         std::ranges::none_of(map.lost_volumes, may_be_on_group);
+}
+
 AdminJson describe_group(const std::string& name, const std::vector<MemberProbe>& members) {
   const MemberProbe* primary = find_primary(members);
   const auto reachable_count =
@@ -111,7 +128,10 @@ AdminJson describe_group(const std::string& name, const std::vector<MemberProbe>
 }  // namespace
 
 ClusterAdmin::ClusterAdmin(const std::filesystem::path& group_config)
-    : client_(create_map_client(group_config)) {}
+    : ClusterAdmin(get_or_throw(load_group_config(group_config))) {}
+
+ClusterAdmin::ClusterAdmin(const GroupConfig& config)
+    : root_group_(config.root_group), client_(create_map_client(config)) {}
 
 VolumeMap ClusterAdmin::read_map() { return get_or_throw(client_.read_map()); }
 
@@ -185,7 +205,11 @@ AdminJson ClusterAdmin::describe_cluster() {
   result["volumes"] = AdminJson::array();
   for (const auto& [name, members] : probe_members(map)) {
     AdminJson row = describe_group(name, members);
-    if (!row["problems"].get<std::string>().empty()) result["ok"] = false;
+    if (is_retired(map, root_group_, name, members)) {
+      row["problems"] = row["problems"].get<std::string>() + " (ignored: the group has no volume)";
+    } else if (!row["problems"].get<std::string>().empty()) {
+      result["ok"] = false;
+    }
     for (const char* gauge : kSummedGauges) {
       if (row[gauge].is_number()) {
         result[gauge] = result[gauge].get<int64_t>() + row[gauge].get<int64_t>();
@@ -205,7 +229,9 @@ AdminJson ClusterAdmin::describe_cluster() {
 
 NamedTargets ClusterAdmin::list_primaries() {
   NamedTargets targets;
-  for (const auto& [name, members] : probe_members(read_map())) {
+  const VolumeMap map = read_map();
+  for (const auto& [name, members] : probe_members(map)) {
+    if (is_retired(map, root_group_, name, members)) continue;
     if (members.empty()) {
       throw std::runtime_error(
           fmt::format("no member of group \"{}\" has a monitoring listener (--monitor)", name));

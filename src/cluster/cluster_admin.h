@@ -5,6 +5,8 @@
 
 namespace rangefs {
 
+struct GroupConfig;
+
 /// What to do with the path of another group's lost volume.
 enum class Reassignment : uint8_t {
   kRefused,
@@ -32,9 +34,12 @@ class ClusterAdmin {
   VolumeMap read_map();
 
  private:
+  explicit ClusterAdmin(const GroupConfig& config);
+
   /// Returns the map with `volume`, whose path must be normalized.
   VolumeMap enter_volume(const VolumeEntry& volume, Reassignment reassignment);
 
+  std::string root_group_;
   VolumeMapClient client_;
 };
 

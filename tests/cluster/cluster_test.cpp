@@ -180,7 +180,7 @@ TEST_F(ClusterTest, StatusReportsAMemberThatAcceptsButDoesNotAnswer) {
   VolumeMapClient map_client{{.endpoints = {launcher_.get_etcd_endpoint()}}, "root"};
   ASSERT_TRUE(map_client.update_map([&](VolumeMap& map) {
     map.groups["paused"].monitor_addresses["a"] = paused_server.get_address();
-    return ClusterResult<>{};
+    return map.add_volume({.path = "/ledgers", .group = "paused"});
   }));
   const CommandResult result =
       run_command({get_program_path(), "cluster", "--group-config", root_.config_path, "status"});
