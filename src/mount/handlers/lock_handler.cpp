@@ -87,9 +87,15 @@ void LockHandler::test_lock(fuse_req_t request, fuse_ino_t node_id, fuse_file_in
     if (result.l_start >= wal_shift) result.l_start -= wal_shift;
     fuse_reply_lock(request, &result);
   };
+  const client::LockRequest query = make_lock_request(info, *lock);
+  // Only F_OFD_GETLK accepts this type. It asks for the description's own locks.
+  if (lock->l_type == F_UNLCK) {
+    if (file.is_lost()) return reply_error(request, {.code = client::ErrorCode::kLockLost});
+    return reply(inodes_.get_inode(node_id).locks.find_lock(query.owner.id, files_.get_handle(info),
+                                                            query.range));
+  }
   const auto finish =
       interrupts_.make_query_callback<std::optional<client::ConflictingLock>>(request, reply);
-  const client::LockRequest query = make_lock_request(info, *lock);
   if (wal_shift == 0 || files_.get_handle(info).access == client::Access::kRead) {
     return file.test_lock_async(query, finish);
   }

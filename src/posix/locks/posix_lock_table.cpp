@@ -94,6 +94,28 @@ bool PosixLockTable::has_lock(uint64_t owner_id) const {
   return entry != owners_.end() && entry->second.granted_ranges.get_lock_count() > 0;
 }
 
+std::optional<client::ConflictingLock> PosixLockTable::find_lock(uint64_t owner_id,
+                                                                 const OpenHandle& handle,
+                                                                 client::Range range) const {
+  const std::lock_guard guard(mutex_);
+  const auto entry = owners_.find(owner_id);
+  if (entry == owners_.end()) return std::nullopt;
+  const Owner& owner = entry->second;
+  const OwnerId handle_id = get_handle_id(handle);
+  const auto granted = owner.granted_ranges.find_first_lock(handle_id, convert_range(range));
+  if (!granted) return std::nullopt;
+  const uint64_t offset = std::max(granted->range.first, range.offset);
+  const auto make_result = [](LockRange extent, client::LockType type) {
+    return client::ConflictingLock{.range = {extent.first, extent.get_length()}, .type = type};
+  };
+  if (const auto shared = owner.shared_ranges.find_first_lock(handle_id, {offset, offset})) {
+    return make_result(shared->range, client::LockType::kShared);
+  }
+  const std::vector<LockRange> exclusive = owner.shared_ranges.list_gaps(handle_id, granted->range);
+  return make_result(*std::ranges::lower_bound(exclusive, offset, {}, &LockRange::last),
+                     client::LockType::kExclusive);
+}
+
 std::vector<client::RequestId> PosixLockTable::cancel_requests(
     uint64_t owner_id, const OpenHandle& handle, const std::function<bool(pid_t)>& predicate) {
   const std::lock_guard guard(mutex_);

@@ -76,6 +76,10 @@ class PosixLockTable {
   [[nodiscard]] std::vector<uint64_t> list_owners(const OpenHandle& handle) const;
   void record_unlock(uint64_t owner_id, client::Range range);
   [[nodiscard]] bool has_lock(uint64_t owner_id) const;
+  /// The owner's first lock through `handle` that overlaps `range`, unclipped.
+  [[nodiscard]] std::optional<client::ConflictingLock> find_lock(uint64_t owner_id,
+                                                                 const OpenHandle& handle,
+                                                                 client::Range range) const;
 
   /// Call as soon as the library has changed the type of a lock that can guard data.
   void record_lock_type(uint64_t owner_id, client::Range range, bool is_exclusive);
