@@ -8,6 +8,7 @@ it finds none for the new subject.
 """
 
 import shutil
+import subprocess
 
 from certificates import Certificates
 from cluster_harness import IS_CONTROL, Cluster, drop_packets, wait_until
@@ -48,11 +49,15 @@ def check_append():
     fields = next(row for row in rows if "mount on" in row).split()
     mount_port = next(field for field in fields if field.startswith("127.")).partition(":")[2]
     drop_packets(f"meta skgid {mount_gid} tcp flags syn ip daddr {primary.host}")
-    drop_packets(f"tcp sport 2049 tcp dport {mount_port}", table_name="replies")
     install_certificate("new")
     # A restart ends the idle connection that has the previous certificate.
     group.members[0].stop_server()
     group.members[0].start_server()
+    # Only in one direction, so that the append arrives even after the reply to a lease renewal.
+    rules = "add table ip replies\n"
+    rules += "add chain ip replies output { type filter hook output priority 0; }\n"
+    rules += f"add rule ip replies output tcp sport 2049 tcp dport {mount_port} drop\n"
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True, timeout=10)
     call = job.start_source(
         "try: result = os.write(ledger, b'record;')\n"
         "except OSError as error: result = os.strerror(error.errno)"
