@@ -5,12 +5,14 @@
 #include <nlohmann/json.hpp>
 
 #include "base/periodic_thread.h"
+#include "cluster/compressed_text.h"
+#include "storage/io_error.h"
 
 namespace rangefs {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LeaseNotice, id, mount_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(GroupFences, version, fence_ids, applied_versions,
-                                                lease_notices, applied_notice_ids)
+                                                lease_notices, applied_notice_ids, part_hashes)
 
 namespace {
 
@@ -19,13 +21,29 @@ constexpr std::chrono::milliseconds kPollInterval{250};
 constexpr std::chrono::milliseconds kPendingPollInterval{50};
 /// Each write adds a revision to etcd, so a notice gets there only if the direct call has failed.
 constexpr std::chrono::milliseconds kNoticePublicationDelay{500};
+/// A group that would exceed it moves its list to FenceParts. The rest of the limit is for notices.
+constexpr size_t kMaxTableSize = kMaxEtcdValueSize / 4 * 3;
 /// With the root group's name, the key of the FenceTable.
 constexpr const char* kKeyPrefix = "/client-fences/";
 
 ClusterResult<FenceTable> decode_table(const EtcdClient::Entry& entry) try {
-  return entry ? nlohmann::json::parse(entry->value).get<FenceTable>() : FenceTable{};
+  if (!entry) return FenceTable{};
+  auto json = nlohmann::json::parse(entry->value);
+  for (auto& fences : json) {
+    if (!fences.value("part_hashes", nlohmann::json::array()).empty()) fences.erase("fence_ids");
+  }
+  return json.get<FenceTable>();
 } catch (const nlohmann::json::exception& error) {
   return tl::make_unexpected(error.what());
+}
+
+std::string encode_table(const FenceTable& table) {
+  nlohmann::json json = table;
+  for (auto& fences : json) {
+    // Release 0.5.0 would confirm an empty list, but cannot read this table.
+    if (!fences.at("part_hashes").empty()) fences["fence_ids"] = nullptr;
+  }
+  return json.dump();
 }
 
 /// The version of the fences of `owner` that `group` has stored, or 0.
@@ -95,16 +113,23 @@ Duration FenceService::update_fences() {
 ClusterResult<bool> FenceService::update_table() {
   const std::string key = kKeyPrefix + root_group_;
   const auto entry = etcd_.get_entry(key);
-  const auto previous = entry.and_then(decode_table);
+  auto previous = entry.and_then(decode_table);
   if (!previous) return tl::make_unexpected(previous.error());
+  RANGEFS_RETURN_IF_ERROR(parts_.read_parts(*previous));
   // After the read, so that a replaced primary cannot overwrite its successor's entry.
   if (!has_lease_()) return false;
   FenceTable table = *previous;
   deliver_notices(table);
   const bool is_pending = exchange_fences(table);
   if (table == *previous) return is_pending;
+  GroupFences& own = table[group_];
+  if (own.fence_ids.empty()) {
+    own.part_hashes.clear();
+  } else if (!own.part_hashes.empty() || encode_table(table).size() > kMaxTableSize) {
+    RANGEFS_RETURN_IF_ERROR(parts_.write_parts(group_, own));
+  }
   // The next update repeats this one if another group has changed the table.
-  return etcd_.compare_and_swap(key, *entry, nlohmann::json(table).dump())
+  return etcd_.compare_and_swap(key, *entry, encode_table(table))
       .map([](const EtcdClient::Entry& /*written*/) { return true; });
 }
 
@@ -175,7 +200,10 @@ bool FenceService::exchange_fences(FenceTable& table) {
     if (group == group_) continue;
     Import& import = imports_[group];
     const uint64_t applied_version = get_applied_version(table, group, group_);
-    if (import.version != other.version || import.applied_version != applied_version) {
+    if (!other.is_complete) {
+      // Without an applied version, no fence is withdrawn.
+      server_->import_fences(group, other.fence_ids, /*applied_version=*/0);
+    } else if (import.version != other.version || import.applied_version != applied_version) {
       server_->import_fences(group, other.fence_ids, applied_version);
       if (import.version != other.version) import.position = store_->get_last_position();
       import = {other.version, applied_version, import.position};
@@ -197,6 +225,7 @@ bool FenceService::exchange_fences(FenceTable& table) {
   FenceList fences = server_->get_own_fences();
   own.version = fences.version;
   own.fence_ids = std::move(fences.fence_ids);
+  own.is_complete = true;
   drains_.add_peer_groups(exchanging_groups);
   exchange_notices(table);
   return is_import_pending || !fences.is_confirmed || !notice_times_.empty();

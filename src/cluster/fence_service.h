@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "cluster/drain_exchange.h"
-#include "cluster/fence_table.h"
+#include "cluster/fence_parts.h"
 #include "cluster/peer_groups.h"
 #include "replication/transport/group_config.h"
 #include "state/nfs_server.h"
@@ -68,6 +68,7 @@ class FenceService {
 
   // Used by the thread.
   EtcdClient etcd_;
+  FenceParts parts_{etcd_, root_group_};
   VolumeMapClient maps_;
   bool has_failed_ = false;
   std::jthread thread_;

@@ -16,6 +16,8 @@ struct GroupFences {
   std::map<std::string, uint64_t> applied_versions;
   std::vector<LeaseNotice> lease_notices;
   std::set<uint64_t> applied_notice_ids;  ///< Of the other groups' `lease_notices`.
+  std::vector<uint64_t> part_hashes;      ///< If not empty, `fence_ids` are stored as FenceParts.
+  bool is_complete = true;                ///< False if those parts are not the ones of `version`.
   bool operator==(const GroupFences&) const = default;
 };
 
