@@ -757,6 +757,21 @@ TEST_F(KernelClientGuardTest, OneWriteOfEachFileIsDelayedWhileAnUnlockWaitsForTh
   EXPECT_EQ(wait_for_status(*kernel_, unlock), Status::kOk);
 }
 
+TEST_F(KernelClientGuardTest, MoreFilesThanSlotsAreThrottled) {
+  std::vector<OpenFile> files;
+  files.reserve(40);
+  for (int index = 0; index < 40; ++index) {
+    files.push_back(kernel_->open_file(std::to_string(index), kShareBoth | kWantNoDelegation));
+  }
+  kernel_->highest_slot_id = 15;
+  ASSERT_EQ(kernel_->get_reply(send_unlock()).status, Status::kDelay);
+  advance_time(1100ms);
+  for (const OpenFile& file : files) {
+    EXPECT_EQ(kernel_->call_server(PutFhArgs{file.filehandle}, ReadArgs{file.stateid, 0, 1}).status,
+              Status::kDelay);
+  }
+}
+
 TEST_P(ArrivalOrderTest, GapExpiresOnAHostThatIsNeverIdle) {
   EXPECT_EQ(unlock_guard(2, 1), Status::kDelay);
   uint32_t counter = 3;
@@ -1198,6 +1213,20 @@ TEST_F(KernelFenceTest, EndsOnlyAtTheUnmountOfTheMountThatHadTheLock) {
   restart_server();
   recover_session();
   unmount_server(*kernel_);
+  EXPECT_TRUE(server->list_fences().empty());
+}
+
+TEST_F(KernelFenceTest, EndsAtAnUnmountWithTheClientIdFromBeforeARestart) {
+  lose_lock();
+  restart_server();
+  const auto destroy_client_id = [&](ClientId client_id) {
+    kernel_->replace_connection();
+    return kernel_->get_reply(kernel_->send_without_sequence(DestroyClientidArgs{client_id}))
+        .status;
+  };
+  EXPECT_EQ(destroy_client_id(kernel_->client_id + 1), Status::kStaleClientid);
+  ASSERT_EQ(server->list_fences().size(), 1);
+  EXPECT_EQ(destroy_client_id(kernel_->client_id), Status::kStaleClientid);
   EXPECT_TRUE(server->list_fences().empty());
 }
 

@@ -3,6 +3,7 @@
 #include <semaphore>
 #include <thread>
 
+#include "storage/log/log_writer.h"
 #include "storage/store_fixture.h"
 #include "support/wait.h"
 
@@ -75,6 +76,35 @@ TEST(ThrottlingTest, ACheckpointDoesNotWaitForTheWritebackOfLaterBlocks) {
   EXPECT_TRUE(read_all(*store, file_id) == first_data + later_data);
 }
 
+TEST(ThrottlingTest, ClosingTheStoreAbandonsACheckpointThatWaitsForWriteback) {
+  const std::string data(1 << 20, 'a');
+  const auto disk = std::make_shared<MemoryDisk>();
+  std::atomic<bool> was_cancelled = false;
+  std::atomic<bool> has_sealed = false;
+  disk->write_back_hook = [&](Disk::ProgressCallback on_progress) {
+    was_cancelled = wait_until([&] { return !on_progress(0); });
+  };
+  disk->seal_hook = [&] { has_sealed = true; };
+  const StoreOptions options{.log_bytes = 32 << 20};
+  auto store = unwrap(LogStore::open(disk, options));
+  const FileId file_id = create_file(*store, "ledger");
+  constexpr uint64_t kWriteCount = 8;  // The window, and the interval of checkpoints.
+  for (uint64_t index = 0; index < kWriteCount; ++index) {
+    write_blocking(*store, file_id, index * data.size(), data);
+  }
+  wait_until_durable(*store);
+  ASSERT_TRUE(wait_until([&] { return has_sealed.load(); }));
+  const uint64_t checkpoint_bytes = disk->get_checkpoint_bytes();
+
+  store.reset();
+  EXPECT_TRUE(was_cancelled);
+  EXPECT_EQ(disk->get_checkpoint_bytes(), checkpoint_bytes);
+  disk->write_back_hook = nullptr;
+  disk->crash(1);
+  store = unwrap(LogStore::open(disk, options));
+  EXPECT_TRUE(read_all(*store, file_id) == std::string(kWriteCount * data.size(), 'a'));
+}
+
 TEST(ThrottlingTest, WritebackContinuesWhileACheckpointIsCommitted) {
   const auto disk = std::make_shared<MemoryDisk>();
   std::atomic<bool> may_commit = true;
@@ -131,6 +161,30 @@ TEST(BurstTest, WritesThatWaitInMemoryAreReadableAndReachThePoolWithoutFurtherLo
     }
     EXPECT_TRUE(wait_until([&] { return store->get_statistics().buffered_bytes == 0; }));
   }
+}
+
+TEST(BurstTest, OnlySmallFramesAreCopied) {
+  const auto count_log_writes = [](size_t data_size, bool is_burst) {
+    const StoreOptions options{.log_bytes = 8 << 20};
+    MemoryDisk disk;
+    unwrap(disk.create_log(options.log_bytes));
+    LogWriter log{
+        disk,
+        unwrap(make_log_anchor(options.log_bytes, 1)),
+        {},
+        options,
+        {.publish_operation = [](const Operation&, LogPosition) { return IoResult<>{}; }}};
+    OperationWriter operations;
+    operations.write_data(kRootFileId + 1, 0, std::string(data_size, 'd'));
+    LogWriter::Lock{log}.append_mutation(operations.get_bytes());
+    log.report_burst(BootClock::now() + std::chrono::hours{is_burst ? 1 : -1});
+    disk.inject_failure(DiskOperation::kWriteLog, IoErrorKind::kIo, /*skip_count=*/1);
+    EXPECT_TRUE(log.write_frame());
+    return log.get_failure() ? 2 : 1;
+  };
+  EXPECT_EQ(count_log_writes(100 << 10, /*is_burst=*/false), 2);
+  EXPECT_EQ(count_log_writes(100 << 10, /*is_burst=*/true), 1);
+  EXPECT_EQ(count_log_writes(4 << 10, /*is_burst=*/true), 2);
 }
 
 TEST(PrefetchTest, ARepairDelaysNoOtherColdRead) {

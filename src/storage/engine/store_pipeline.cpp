@@ -74,6 +74,7 @@ StorePipeline::StorePipeline(AppliedState& applied, StoreState& state, const Sto
 
 StorePipeline::~StorePipeline() {
   stop();
+  if (checkpointer_) checkpointer_->cancel_checkpoints();
   stop_disk_workers();
 }
 
@@ -312,7 +313,8 @@ bool StorePipeline::are_writes_about_to_wait() {
 
 bool StorePipeline::run_apply_step() {
   apply_worker_.set_urgent(are_writes_about_to_wait());
-  load_.detect_burst(BootClock::now(), log_.get_progress().end_offset);
+  const TimePoint now = BootClock::now();
+  if (load_.detect_burst(now, log_.get_progress().end_offset)) log_.report_burst(now);
   { const std::lock_guard turnstile{apply_turnstile_}; }
   const bool has_applied = apply_frames();
   if (has_applied && checkpointer_->handle_written_blocks()) checkpoint_worker_.wake();
@@ -373,7 +375,7 @@ bool StorePipeline::run_maintenance_step() {
   const auto byte_count = migrator_.migrate_data(space_.get_spare_bytes());
   if (!byte_count) return false;
   if (*byte_count == 0) return true;
-  applied_.disk.write_back_blocks([](double) {});
+  applied_.disk.write_back_blocks([this](double) { return !checkpointer_->is_cancelled(); });
   if (const auto written = applied_.disk.check_write_back(); !written)
     log_.report_failure(written.error());
   space_.refresh_space();
