@@ -932,6 +932,27 @@ TEST_P(GroupMemberTest, TwoSuspendedStandbysTakeOverTogether) {
   EXPECT_LT(group_.measure_write_stall(), 3s);
 }
 
+TEST_P(GroupMemberTest, TwoStandbysThatStallAfterTheLossOfThePrimaryTakeOver) {
+  cut_etcd();
+  group_.crash_node(primary_);
+  group_.run_for(1s);
+  standby_.is_paused = other_standby_.is_paused = true;
+  group_.run_for(2s);
+  standby_.is_paused = other_standby_.is_paused = false;
+  group_.cut_links.clear();
+  EXPECT_LT(group_.measure_write_stall(), 5s);
+}
+
+TEST_P(GroupMemberTest, AStallAtTheStartOfAnOutageOfEtcdCausesNoHandover) {
+  group_.cut_links.insert({"a", "etcd"});
+  ASSERT_LT(group_.run_until([&] { return !primary_.member->is_etcd_available(); }, 5s), 5s);
+  cut_etcd();
+  for (Node& node : group_.nodes) node.is_paused = true;
+  group_.run_for(1500ms);
+  for (Node& node : group_.nodes) node.is_paused = false;
+  EXPECT_LT(group_.measure_write_stall(), 3s);
+}
+
 TEST_P(GroupMemberTest, AnOldImageOfTheOnlyVoterOfARebuiltGroupDoesNotServe) {
   SimulatedGroup::Disk old_image = primary_.disk;
   old_image.is_old_image = true;

@@ -165,7 +165,6 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
                       .is_etcd_available = view_.etcd.accepts_writes(),
                       .protocol_version = view_.options.protocol_version,
                       .stall_fraction = load_.get_stall_fraction(),
-                      .is_disk_verified = view_.is_disk_verified && view_.cut_off_voters.empty(),
                       .holds_lease = may_serve() && now < get_lease_deadline(),
                       .is_state_confirmed = view_.is_state_confirmed,
                       .final_commit = view_.final_commit,
@@ -187,6 +186,7 @@ std::vector<Heartbeat> GroupMember::make_heartbeats(TimePoint now) {
     if (name == view_.options.name) continue;
     const auto peer = view_.peers.find(name);
     heartbeat.recipient = name;
+    heartbeat.is_disk_verified = view_.is_disk_verified && !view_.cut_off_voters.contains(name);
     heartbeat.echo_process_id = peer == view_.peers.end() ? 0 : peer->second.process_id;
     heartbeat.echo_sequence = peer == view_.peers.end() ? 0 : peer->second.sequence;
     heartbeat.echo_time = peer == view_.peers.end() ? TimePoint{} : peer->second.send_time;

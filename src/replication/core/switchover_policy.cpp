@@ -149,8 +149,10 @@ std::string_view SwitchoverPolicy::find_switchover_reason(const GroupView& view,
   // the successor notice if it has lost etcd too.
   const bool are_commits_stalled =
       now - std::max(commits.get_commit_time(), view.resume_time) > 3 * timing.get_stall_timeout();
-  const bool needs_etcd = !view.etcd.is_available() &&
-                          (now - serving_time_ > timing.get_stall_timeout() || are_commits_stalled);
+  const bool needs_etcd =
+      !view.etcd.is_available() &&
+      (now - std::max(serving_time_, view.resume_time) > timing.get_stall_timeout() ||
+       are_commits_stalled);
   const bool exceeds_standby_version = commits.is_established() && !commits.may_serve() &&
                                        view.has_older_member(commits.list_participants(view));
   const bool needs_space = now - free_space_time_ > timing.standby_timeout &&
