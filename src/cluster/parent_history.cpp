@@ -62,9 +62,10 @@ std::vector<ParentPeriod> update_parent_history(LogStore& store, const VolumePar
       store.erase_row<ParentPeriodRow>(key);
     }
   }
-  // The first known permissions also apply to the snapshots that predate the history.
+  // The first known permissions also apply to the snapshots that predate the history. Position 0
+  // stands for the directory of all snapshots.
   const bool has_history = store.find_row<ParentHistoryRow>({}).has_value();
-  const LogPosition start_position = has_history ? end_position + 1 : 0;
+  const LogPosition start_position = has_history ? end_position + 1 : 1;
   for (const auto& [directory_id, security] : new_parents) {
     const ParentPeriodRow row{directory_id, start_position, kOpenEnd, {security}};
     store.put_row({++last_serial}, row);

@@ -6,7 +6,9 @@
 
 **Cause.** A store's first period of those permissions began at the upgrade, so none covered the earlier snapshots.
 
-**Fix.** Until a store has recorded a complete set of them once (table 97), its periods start at position 0.
+**Fix.** Until a store has recorded a complete set of them once (table 97), its periods start at position 1.
+
+**Failed attempt (89.3).** They first started at 0, which stands for `.snapshot` itself. A model tester showed that a user who was excluded at the upgrade was then refused all later snapshots too.
 
 **Cost.** Those snapshots have the parents' permissions of the upgrade, because 0.5.0 did not record the ones of their own time.
 
