@@ -13,4 +13,4 @@ a version only if all hashes match; otherwise it adds the fences that it finds, 
 
 **Cost.** From about 14,000 fences on, a group of 0.5.0 cannot read the table, so lost locks wait for its upgrade. The parts stay in etcd after the list is empty.
 
-**Tests.** `cluster/many_fences_block_lost_locks`, `FencePartsTest`
+**Tests.** A script with 21,000 raw clients exceeded 400 s on a busy host, so `cluster/many_fences_block_lost_locks` writes most of the table itself and adds 200 real fences. `FencePartsTest`
