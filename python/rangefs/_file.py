@@ -86,7 +86,7 @@ class Lock:
     def write_and_release(self, data: Data, *, stable: bool = True) -> None:
         """Writes `data` at the start of the locked range and releases it, in one round trip.
 
-        If the write fails, the lock stays held. Data that exceeds the range gives EINVAL.
+        If the write fails, the lock stays held.
         """
         arguments = _convert_data(data, stable)
         file = self._file

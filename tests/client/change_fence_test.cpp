@@ -196,7 +196,7 @@ TEST_F(CallOrderTest, WriteAndUnlockPrecedesTheOwnersNextLock) {
       const File file = open_file(
           connect_client({.addresses = {proxy.get_address()}, .use_delegations = use_delegations}),
           name);
-      get_value(file.lock({{0, size}}));
+      get_value(file.lock({get_record(0)}));
       proxy.hold_traffic();
       PendingResult<void> unlock;
       PendingResult<Grantor> lock;

@@ -1,14 +1,8 @@
-# `write_and_release` wrote past the end of its lock
+# `write_and_unlock` writes past its range, and that is no fault (90.3)
 
-**Found by** model testers (90.3).
+**Found by.** A model tester: `write_and_release` wrote 8 bytes under a lock of 4.
 
-**Symptom.** Five bytes under a lock of four overwrote the first byte of the next record, which another owner held.
+**Attempt.** ecd2b0da refused such data with `EINVAL`, unless the owner held the excess too.
 
-**Cause.** The call was only a write followed by an unlock, and locks are advisory.
-
-**Fix.** It fails with `EINVAL` before it writes, and the lock stays. In C and C++ the range is the part to unlock, and the owner may hold more, so comparing the size with
-the range alone would have refused correct programs. The rule is that the owner holds the excess bytes. A Python `Lock` is its own owner, so it never does.
-
-**Cost.** A program that guards a longer record with a shorter lock must call `write` and then unlock. So must one whose lock of the excess is still pending.
-
-**Test.** `operator/write_and_release_exceeds_lock`. `CallOrderTest.WriteAndUnlockPrecedesTheOwnersNextLock` wrote past its lock to force a separate write. It now locks all that it writes.
+**Why it was reverted.** 0.5.0 defines the call as a `write` and then an `unlock`, and locks are advisory. A program that locks a record's first byte
+and writes the whole record is correct by that manual, and the refusal broke it. I had asked for the fix without reading that definition.

@@ -1,7 +1,5 @@
 #include "client/core/combined_calls.h"
 
-#include <fmt/core.h>
-
 #include "client/data/read_requests.h"
 #include "client/locking/lock_requests.h"
 #include "client/locking/lock_undo.h"
@@ -95,26 +93,6 @@ class LockAndReadCall : public std::enable_shared_from_this<LockAndReadCall> {
   bool is_interrupted_ = false;
 };
 
-/// A write may exceed the range that is unlocked only within the owner's other locks.
-Result<void> check_write_extent(const CoreState& core, const OpenInstance& open,
-                                const HeldLock& lock, size_t size) {
-  const uint64_t length = lock.range.get_length();
-  // The write itself reports a range that overflows.
-  const std::optional<LockRange> written = LockRange::from_length(lock.range.first, size);
-  if (!written || written->last <= lock.range.last) return {};
-  return check_open(core, open).and_then([&]() -> Result<void> {
-    const LockRange excess{lock.range.last + 1, written->last};
-    if (open.file->locks.visit_contents([&](const LocalLocks::Contents& contents) {
-          return contents.table.find_covering_kind(lock.owner, excess).has_value();
-        })) {
-      return {};
-    }
-    return tl::make_unexpected(make_errno_error(
-        EINVAL, fmt::format("a write of size={} exceeds the lock with offset={} length={}", size,
-                            lock.range.first, length)));
-  });
-}
-
 }  // namespace
 
 void lock_and_read(CoreState& core, RequestId id, const OpenReference& open,
@@ -134,11 +112,8 @@ void write_and_unlock(CoreState& core, const OpenReference& open, Range range,
                       Callback<void> callback) {
   const Result<LockRange> lock_range = convert_range(range);
   if (!lock_range) return callback(tl::make_unexpected(lock_range.error()));
-  const HeldLock lock{open->resolve_owner(owner), *lock_range};
-  if (const auto valid = check_write_extent(core, *open, lock, data.size()); !valid) {
-    return callback(valid);
-  }
-  start_write_and_unlock(core, open, lock, data, stability, std::move(callback));
+  start_write_and_unlock(core, open, {open->resolve_owner(owner), *lock_range}, data, stability,
+                         std::move(callback));
 }
 
 }  // namespace rangefs::client
