@@ -5,14 +5,12 @@
 #include <poll.h>
 #include <sys/mount.h>
 
-#include <algorithm>
 #include <array>
 
 #include "base/check.h"
 #include "mount/fencing/device_attribute.h"
 #include "mount/mount_replacement.h"
 #include "mount/mountpoint.h"
-#include "mount/process/mount_table.h"
 #include "mount/process/process_tree.h"
 
 namespace rangefs::mount {
@@ -91,17 +89,6 @@ tl::expected<uid_t, std::string> replace_dead_mount(fuse_session* session,
   return replaced.map([&] { return owner_id; });
 }
 
-/// Whether the mount of `record` runs at other paths, and programs use it only where it was
-/// started. Any other mount of it can have been moved or detached from `path`.
-bool has_left_path(const MountRecord& record, const std::filesystem::path& path) {
-  std::vector<MountEntry> entries = read_mount_table();
-  std::erase_if(entries, [&](const auto& entry) { return entry.device != record.get_device(); });
-  return !entries.empty() &&
-         std::ranges::count(entries, path.native(), &MountEntry::mountpoint) == 0 &&
-         record.has_only_visible_callers() &&
-         !may_have_user_at_other_path(record.get_device(), record.read_first_mountpoint());
-}
-
 /// libfuse unmounts whatever is at the path, unless the connection's descriptor reports an error.
 /// Replacing that descriptor with a broken pipe ends the connection, and leaves the path alone.
 void close_connection(fuse_session* session) {
@@ -153,12 +140,7 @@ tl::expected<void, std::string> KernelMount::register_mount(uid_t owner_id) {
   // In this order, so that of two mounts that start together, at least one finds the other.
   auto state = MountRecord::create(path_, device_).and_then(MountStateWriter::create);
   if (!state) return tl::make_unexpected(state.error());
-  auto records = MountRecord::list_records(path_, owner_id).and_then([&](const auto& listed) {
-    for (const MountRecord& record : listed) {
-      if (has_left_path(record, path_)) record.remove_mountpoint(path_);
-    }
-    return MountRecord::list_records(path_, owner_id);
-  });
+  auto records = MountRecord::list_records(path_, owner_id);
   if (!records) return tl::make_unexpected(records.error());
   std::erase_if(*records, [&](const MountRecord& other) { return other.get_device() == device_; });
   state_ = std::move(*state);

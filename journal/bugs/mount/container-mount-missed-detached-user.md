@@ -4,11 +4,8 @@
 
 **Cause:** The new mount took an empty scan of its own `/proc` for proof that nobody used the detached path. I had noted that as a limit, and wrongly thought it too contrived to matter.
 
-**Fix:** The scan counts only if `/proc` shows the first mount's process, and that mount has had no `open` or GETATTR from outside its PID namespace. It publishes the latter
-by releasing the first byte of its lock on the state file, so that file keeps its format.
+**First fix (eb22fb78):** The scan counted only if `/proc` showed the first mount's process, and that mount had had no `open` or GETATTR from outside its PID namespace.
 
-The tester also saw, from reading, that a bind mount which `mount --move` had taken away counted as harmless. Now only users at the mount's first path do (`mount/mount_at_former_bind_path_is_fenced --move`).
-
-**Cost:** With either mount in a container, or while another bind mount of the first is in use, the false fence of 83.1 can remain, on the safe side.
+**Fix:** Two more ways around the scan were found, so it is removed, and 83.1 is open again.
 
 **Test:** `mount/container_mount_at_bind_path_has_no_fence`, also with `--same-container`.

@@ -30,18 +30,6 @@ constexpr mode_t kStateMode = 0644;
 constexpr char kNoLockerFlag = '-';
 constexpr char kLockerFlag = 'L';
 constexpr off_t kLostFilesOffset = 1;
-/// A running mount has a lock on its state file. It releases this many bytes at the start once it
-/// has had a caller outside its PID namespace.
-constexpr off_t kVisibleCallersLockLength = 1;
-
-/// A `length` of 0 is the whole file.
-bool is_locked(const fs::path& path, off_t length) {
-  const UniqueFd file{open(path.c_str(), O_RDONLY | O_CLOEXEC)};
-  struct flock lock {
-    .l_type = F_RDLCK, .l_len = length
-  };
-  return file && fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
-}
 
 /// logind deletes a user's files in XDG_RUNTIME_DIR and /dev/shm at the last logout, which a mount
 /// and its programs can outlive.
@@ -71,12 +59,6 @@ std::set<std::string> list_locations(const fs::path& mountpoint) {
                                  mountpoint.filename().native()));
   }
   return locations;
-}
-
-/// In this user's directory, because no other one is writable.
-std::string get_alias_path(const fs::path& record_path, const std::string& location) {
-  return fmt::format("{}.{}", (get_directory_path(geteuid()) / record_path.filename()).native(),
-                     std::hash<std::string>{}(location));
 }
 
 tl::unexpected<std::string> make_record_error(std::string_view path, std::string_view reason) {
@@ -132,17 +114,15 @@ tl::expected<MountRecord, std::string> MountRecord::create(const fs::path& mount
 
 tl::expected<void, std::string> MountRecord::add_mountpoint(const fs::path& mountpoint) const {
   for (const std::string& location : list_locations(mountpoint)) {
-    const std::string alias_path = get_alias_path(path_, location);
+    // Only this user's directory is writable.
+    const std::string alias_path =
+        fmt::format("{}.{}", (get_directory_path(geteuid()) / path_.filename()).native(),
+                    std::hash<std::string>{}(location));
     if (symlink(location.c_str(), alias_path.c_str()) != 0 && errno != EEXIST) {
       return make_record_error(alias_path, std::strerror(errno));
     }
   }
   return {};
-}
-
-void MountRecord::remove_mountpoint(const fs::path& mountpoint) const {
-  for (const std::string& location : list_locations(mountpoint))
-    unlink(get_alias_path(path_, location).c_str());
 }
 
 tl::expected<void, std::string> MountRecord::inherit_records(const fs::path& mountpoint,
@@ -254,11 +234,6 @@ std::optional<MountRecord> MountRecord::find_record(dev_t device) {
   return std::nullopt;
 }
 
-std::string MountRecord::read_first_mountpoint() const {
-  std::error_code error;
-  return fs::read_symlink(path_, error);
-}
-
 bool MountRecord::is_active() const {
   struct stat status {};
   if (lstat(path_.c_str(), &status) != 0 || lstat(get_entry_path(device_).c_str(), &status) != 0) {
@@ -267,13 +242,12 @@ bool MountRecord::is_active() const {
   return status.st_ino == entry_number_;
 }
 
-bool MountRecord::is_running() const { return is_locked(get_state_path(), /*length=*/0); }
-
-bool MountRecord::has_only_visible_callers() const {
-  // A /proc that shows the mount's process also shows the rest of its PID namespace.
-  const auto state = read_file_identity(get_state_path().c_str());
-  return state && find_descriptor_path(*state) &&
-         is_locked(get_state_path(), kVisibleCallersLockLength);
+bool MountRecord::is_running() const {
+  const UniqueFd file{open(get_state_path().c_str(), O_RDONLY | O_CLOEXEC)};
+  struct flock lock {
+    .l_type = F_RDLCK
+  };
+  return file && fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
 }
 
 bool MountRecord::may_have_locker() const {
@@ -307,11 +281,6 @@ tl::expected<MountStateWriter, std::string> MountStateWriter::create(MountRecord
 
 bool MountStateWriter::write_has_locker(bool has_locker) const {
   return pwrite(file_.get(), has_locker ? &kLockerFlag : &kNoLockerFlag, 1, 0) == 1;
-}
-
-void MountStateWriter::write_hidden_caller() const {
-  const struct flock lock { .l_type = F_UNLCK, .l_len = kVisibleCallersLockLength };
-  fcntl(file_.get(), F_OFD_SETLK, &lock);
 }
 
 void MountStateWriter::write_lost_files(const std::set<ino_t>& inode_numbers) const {

@@ -51,18 +51,12 @@ class MountRecord {
   /// Creates aliases: symbolic links with this record's name and a suffix.
   [[nodiscard]] tl::expected<void, std::string> add_mountpoint(
       const std::filesystem::path& mountpoint) const;
-  /// Removes this user's aliases for it. The path at which the mount was started remains.
-  void remove_mountpoint(const std::filesystem::path& mountpoint) const;
 
   [[nodiscard]] dev_t get_device() const { return device_; }
-  /// Where the mount was started. Empty if the record has been removed.
-  [[nodiscard]] std::string read_first_mountpoint() const;
   /// True unless the record has been removed or its file system has ended.
   [[nodiscard]] bool is_active() const;
   /// These read what the mount's MountStateWriter has written.
   [[nodiscard]] bool is_running() const;
-  /// Whether it is running, and this process's /proc shows every process that has used it.
-  [[nodiscard]] bool has_only_visible_callers() const;
   /// Also true if the state is unreadable.
   [[nodiscard]] bool may_have_locker() const;
   [[nodiscard]] std::set<ino_t> read_lost_files() const;
@@ -97,8 +91,6 @@ class MountStateWriter {
   /// Whether a descriptor through which a lock has been requested is open. Returns false if the
   /// write fails.
   bool write_has_locker(bool has_locker) const;
-  /// For a caller outside the mount's PID namespace. Lasts until the mount ends.
-  void write_hidden_caller() const;
   /// For reports only: the files on which a lost lock's descriptor is open.
   void write_lost_files(const std::set<ino_t>& inode_numbers) const;
 

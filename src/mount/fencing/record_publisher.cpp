@@ -24,11 +24,6 @@ void RecordPublisher::record_mountpoints() {
   }
 }
 
-void RecordPublisher::record_caller(pid_t thread_id) {
-  if (thread_id != 0 || !state_) return;
-  std::call_once(hidden_caller_flag_, [this] { state_->write_hidden_caller(); });
-}
-
 bool RecordPublisher::has_predecessor_with_locker() {
   const std::lock_guard lock{mutex_};
   std::erase_if(predecessors_, [](const MountRecord& record) {

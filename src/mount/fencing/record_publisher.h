@@ -22,8 +22,6 @@ class RecordPublisher final : public FencePublisher {
   /// Adds each path at which the mount table has this mount, which `mount` can move or bind, to its
   /// record and to those of its predecessors. Can wait for the file systems above those paths.
   void record_mountpoints();
-  /// Call before the reply to a request that can give `thread_id` a descriptor or a directory.
-  void record_caller(pid_t thread_id);
 
   [[nodiscard]] bool has_predecessor_with_locker() override;
   bool write_has_locker(bool has_locker) override;
@@ -31,7 +29,6 @@ class RecordPublisher final : public FencePublisher {
 
  private:
   std::optional<MountStateWriter> state_;
-  std::once_flag hidden_caller_flag_;
   std::mutex mutex_;
   std::vector<MountRecord> predecessors_;
 };

@@ -104,7 +104,6 @@ void AttributeHandler::reply_attributes(fuse_req_t request, Inode& inode,
 
 void AttributeHandler::get_attributes(fuse_req_t request, fuse_ino_t node_id,
                                       fuse_file_info* /*info*/) {
-  services_.fence_publisher.record_caller(fuse_req_ctx(request)->pid);
   if (node_id == FUSE_ROOT_ID) {
     const std::lock_guard lock(startup_mutex_);
     if (startup_requests_) return startup_requests_->push_back(request);

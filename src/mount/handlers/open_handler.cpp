@@ -42,7 +42,6 @@ struct OpenHandler::Open {
 };
 
 OpenHandler::Open OpenHandler::make_open(fuse_req_t request, fuse_ino_t node_id, int flags) {
-  services_.fence_publisher.record_caller(fuse_req_ctx(request)->pid);
   return {.request = request,
           .node_id = node_id,
           .options = {.access = get_access(flags), .caller = credentials_.get_credentials(request)},

@@ -23,13 +23,8 @@ struct MountEntry {
   bool is_unbindable = false;
 };
 
-/// The mounts of a process's mount namespace, by default this one's. Sends no request to a file
-/// system.
-[[nodiscard]] std::vector<MountEntry> read_mount_table(const std::string& process = "/proc/self");
-
-/// Whether a process has a descriptor, a mapping or a directory in a mount of the file system
-/// `device` that is detached, or at another path than `mountpoint`. True if /proc refuses to tell.
-[[nodiscard]] bool may_have_user_at_other_path(dev_t device, const std::string& mountpoint);
+/// The mounts of this process's mount namespace. Sends no request to a file system.
+[[nodiscard]] std::vector<MountEntry> read_mount_table();
 
 /// The paths at which the root of the file system `device` is in that table.
 [[nodiscard]] std::vector<std::string> list_mountpoints(dev_t device);
