@@ -6,7 +6,7 @@ new mount at that path then refuses every change while any program holds a lock 
 With --control the directory is bound to a different path.
 With --detach a job holds a lock through the bind mount, which `umount -l` removes. The new mount
 must then be fenced. With --move, `mount --move` takes it away instead.
-With --container the first mount has its own PID namespace, so its callers cannot be examined.
+With --container the first mount has its own PID namespace.
 """
 
 import fcntl
