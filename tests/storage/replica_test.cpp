@@ -53,6 +53,29 @@ TEST_F(ReplicaTest, APositionOnEnoughStandbysIsDurableWithoutTheLocalDisk) {
   EXPECT_EQ(store.get_durable_position(), second_position);
 }
 
+TEST(UncommittedLogTest, WritesWaitForTheStandbysBeyond32Mebibytes) {
+  StoreOptions options = make_stepped_options();
+  options.log_bytes = 128 << 20;
+  options.write_buffer_bytes = 128 << 20;
+  options.role = StoreRole::kStandby;
+  const auto store = unwrap(LogStore::open(std::make_shared<MemoryDisk>(), options));
+  unwrap(store->promote(1));
+  const FileId file_id = store->create_file(kRootFileId, "bulk", {}).value().metadata.file_id;
+  const std::string block(1 << 20, 'x');
+  store->run_pending_tasks();
+  store->set_replicated_position(store->get_last_position());
+  int write_count = 0;
+  for (; write_count < 64 && store->write_file(file_id, 0, block); ++write_count) {
+    store->run_pending_tasks();
+  }
+  EXPECT_EQ(write_count, 32);
+  bool is_writable = false;
+  store->call_when_writable([&] { is_writable = true; });
+  store->set_replicated_position(store->get_last_position());
+  store->run_pending_tasks();
+  EXPECT_TRUE(is_writable);
+}
+
 TEST_F(ReplicaTest, AStandbyThatGetsUnwrittenMutationsCanTakeOver) {
   RandomWorkload workload{1};
   for (int count = 0; count < 3000; ++count) {

@@ -25,6 +25,8 @@ constexpr std::chrono::microseconds kMaxStandbyWait{500};
 /// Blocked writers retry this many at a time. There may be room for only a few of them, and the
 /// replies of the next commit wait behind the retries.
 constexpr size_t kWriterBatchSize = 16;
+/// The log commits in order, so every stable write waits until the standbys have this much.
+constexpr uint64_t kMaxUncommittedSize = 32 << 20;
 /// An epoch of a group starts in the first quarter of its indexes, and one of a single server in
 /// the third. A member's copy that is served alone therefore shares no new position with its group.
 constexpr uint64_t kFirstIndexCount = uint64_t{1} << (kEpochShift - 2);
@@ -149,6 +151,12 @@ uint64_t LogWriter::compute_write_headroom() const {
   const uint64_t limit_offset = std::min(buffer_end_offset, write_limit_offset_);
   if (progress_.end_offset >= limit_offset || hooks_.is_pool_overcommitted()) return 0;
   return limit_offset - progress_.end_offset;
+}
+
+bool LogWriter::is_writable() const {
+  return compute_write_headroom() > 0 &&
+         (uncommitted_frames_.empty() ||
+          progress_.end_offset - uncommitted_frames_.front().second < kMaxUncommittedSize);
 }
 
 uint64_t LogWriter::get_write_headroom() {
@@ -331,6 +339,9 @@ void LogWriter::advance_durable_position() {
   const LogPosition position =
       std::max(std::min(synced_position_.load(), replicated_position_), remote_position_);
   if (position > durable_position_) durable_position_ = position;
+  while (!uncommitted_frames_.empty() && uncommitted_frames_.front().first <= position) {
+    uncommitted_frames_.pop_front();
+  }
 }
 
 void LogWriter::advance_commit_positions(LogPosition position, LogPosition remote_position) {
@@ -441,6 +452,9 @@ bool LogWriter::write_frame(Guard& guard) {
   const bool has_copy = has_unsynced_copy_ =
       file_.can_copy_frame(frame, get_start_offset()) &&
       (frame.get_size() <= kMaxCopiedSizeInBurst || BootClock::now() >= burst_end_time_);
+  if (is_primary_ && replicated_position_ < frame.last.position) {
+    uncommitted_frames_.emplace_back(frame.last.position, frame.log_offset);
+  }
   is_syncing_ = true;
   guard.unlock();
   reader_.add_frame(frame);

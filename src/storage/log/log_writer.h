@@ -162,7 +162,7 @@ class LogWriter {
     return std::min(progress_.checkpoint_offset, progress_.applied_offset);
   }
   [[nodiscard]] uint64_t compute_write_headroom() const;
-  [[nodiscard]] bool is_writable() const { return compute_write_headroom() > 0; }
+  [[nodiscard]] bool is_writable() const;
   void prefetch_mutation_state() const;
   char* extend_open_frame(Lock& lock, size_t size);
   void open_frame(size_t payload_size);
@@ -227,6 +227,8 @@ class LogWriter {
   bool has_unsynced_copy_ = false;  ///< Of `unsynced_frame_`.
   TimePoint burst_end_time_;
   std::deque<Frame> unapplied_frames_;
+  /// On a group's primary: the last position and the offset of each written frame until it commits.
+  std::deque<std::pair<LogPosition, uint64_t>> uncommitted_frames_;
   TimePoint standby_deadline_;  ///< Until then, the next sync may wait for the standbys.
   bool is_awaiting_standbys_ = false;
 
