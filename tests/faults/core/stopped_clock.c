@@ -14,7 +14,7 @@ static const volatile int64_t* lags;
 
 __attribute__((constructor)) static void map_lags(void) {
   const int descriptor = open(getenv("STOPPED_CLOCK_PATH"), O_RDONLY | O_CLOEXEC);
-  lags = mmap(NULL, 2 * sizeof *lags, PROT_READ, MAP_SHARED, descriptor, 0);
+  lags = (const int64_t*)mmap(NULL, 2 * sizeof *lags, PROT_READ, MAP_SHARED, descriptor, 0);
 }
 
 int clock_gettime(clockid_t clock_id, struct timespec* tp) {

@@ -15,7 +15,7 @@ static const volatile int64_t* offset_ns;
 
 __attribute__((constructor)) static void map_offset(void) {
   const int descriptor = open(getenv("BOOT_CLOCK_OFFSET_FILE"), O_RDONLY | O_CLOEXEC);
-  offset_ns = mmap(NULL, sizeof *offset_ns, PROT_READ, MAP_SHARED, descriptor, 0);
+  offset_ns = (const int64_t*)mmap(NULL, sizeof *offset_ns, PROT_READ, MAP_SHARED, descriptor, 0);
   close(descriptor);
 }
 

@@ -12,7 +12,8 @@ static const volatile int64_t* offset_seconds;
 
 __attribute__((constructor)) static void map_offset(void) {
   const int descriptor = open(getenv("WALL_CLOCK_OFFSET_FILE"), O_RDONLY | O_CLOEXEC);
-  offset_seconds = mmap(NULL, sizeof *offset_seconds, PROT_READ, MAP_SHARED, descriptor, 0);
+  offset_seconds =
+      (const int64_t*)mmap(NULL, sizeof *offset_seconds, PROT_READ, MAP_SHARED, descriptor, 0);
   close(descriptor);
 }
 
