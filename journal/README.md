@@ -104,6 +104,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Replication: who commits, who may take over](design/replication/replication-protocol.md)
 - [Failover time, standby loss and the cost of replication](design/replication/replication-timing.md)
 - [After a restart of every member, an election needs the whole in-sync set](design/replication/restarted-members-wait-for-all.md)
+- [No exact rule tells a restored memory image from a stall (65.6, 79.1)](design/replication/restored-memory-or-stall.md)
 - [Upgrading a group while it serves](design/replication/rolling-upgrade.md)
 - [A lease of 400 ms](design/replication/short-primary-lease.md)
 - [From one server to a group](design/replication/single-server-to-group.md)
@@ -174,6 +175,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [The model of 2 TB, and the device without the store](design/storage/model-of-dense-files.md)
 - [Nearly full disks, and file systems without non-blocking reads](design/storage/nearly-full-disks-and-zfs.md)
 - [The store applies a burst at once](design/storage/no-burst-buffer.md)
+- [The store allocates no page cache ahead of a burst](design/storage/no-page-cache-for-bursts.md)
 - [A commit takes one sync](design/storage/one-sync-commit.md)
 - [Writers past the store's capacity](design/storage/ordered-write-admission.md)
 - [The store during the storm](design/storage/peaks-of-load.md)
@@ -245,6 +247,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A forbidden primary group became group 65534](bugs/access/forbidden-group-became-nogroup.md)
 - [A client with a Unix socket and TLS addresses had two identities](bugs/access/identity-depended-on-the-transport.md)
 - [An inherited DENY entry was ignored](bugs/access/inherited-denial-was-ignored.md)
+- [After an upgrade, a shared rule of 0.5.0 refused every client (85.21)](bugs/access/inherited-rule-refused-all-clients.md)
 - [Without TLS, a client still displaced a kernel client that held locks (9.5)](bugs/access/lock-holder-displaced-without-tls.md)
 - [Without `tcp_diag` the server refused every local TCP client (13.7)](bugs/access/missing-tcp-diag.md)
 - [A network without TLS was trusted without a word](bugs/access/networks-were-trusted-silently.md)
@@ -314,6 +317,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [The export of a stale member exited with 0 (44.2)](bugs/backup/export-of-stale-member.md)
 - [`export` dropped a damaged file's intact blocks](bugs/backup/export-stops-at-damage.md)
 - [A failed restore of format 1 left a usable empty directory](bugs/backup/failed-version-1-restore.md)
+- [A handover ends a backup on the primary (67.11, open)](bugs/backup/handover-ends-a-backup.md)
 - [An import deleted its source inside the data directory](bugs/backup/import-deleted-its-source.md)
 - [An import linked unrelated files](bugs/backup/import-links-reused-inode.md)
 - [An import missed the Windows ACLs that the source does not list (44.5)](bugs/backup/import-missed-unlisted-acl.md)
@@ -433,10 +437,12 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Thousands of waiters for one record stalled their client (61.14)](bugs/client/thousands-of-waiters-in-one-client.md)
 - [A timeout did not say whether the call had an effect (1.12)](bugs/client/timeout-unknown-outcome-is-reported.md)
 - [A call that timed out can have had an effect (1.12): no fix exists](bugs/client/timeout-with-unknown-outcome.md)
+- [A path with a trailing slash named a regular file](bugs/client/trailing-slash-named-a-file.md)
 - [A waiting truncating open stalled the unlocks of all files (61.10)](bugs/client/truncating-open-stalled-unlocks.md)
 - [Two `write_and_unlock` calls of one owner deadlocked (61.6)](bugs/client/two-write-and-unlock-calls-deadlocked.md)
 - [Two changes that the barrier did not track](bugs/client/untracked-changes.md)
 - [A waiting call failed at a revocation that lost nothing (45.3)](bugs/client/waiting-call-at-revocation.md)
+- [`write_and_unlock` writes past its range, and that is no fault (90.3)](bugs/client/write-and-unlock-exceeded-its-lock.md)
 - [`write_and_unlock_async` released the owner's next lock](bugs/client/write-and-unlock-order.md)
 - [At its descriptor limit, a large write never returned (61.5)](bugs/client/write-at-descriptor-limit.md)
 
@@ -461,11 +467,13 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [One unresolvable member name blocked all referrals](bugs/cluster/cluster-unresolvable-member.md)
 - [A path reached another volume after the loss of etcd's data](bugs/cluster/cluster-volume-id-reuse.md)
 - [A volume's parent could be renamed on its own group](bugs/cluster/cluster-volume-parent-rename.md)
+- [A cluster command failed while etcd stalled (7.10)](bugs/cluster/command-failed-while-etcd-stalled.md)
 - [Cluster commands reported success for a lost or unchanged volume (15.11, 15.12)](bugs/cluster/commands-hid-lost-or-unchanged-volumes.md)
 - [A direct client listed a private directory above volumes](bugs/cluster/direct-client-listed-a-private-parent.md)
 - [One distant mount wrote to etcd without end (66.8)](bugs/cluster/distant-mount-filled-etcd.md)
 - [After a failed reassignment, add-volume named the wrong group (79.2)](bugs/cluster/failed-reassignment-named-the-wrong-group.md)
 - [A kernel client's fence missed a group that it had entered under another host name (63.4)](bugs/cluster/fence-missed-another-host-name.md)
+- [The fences of kernel clients exceeded etcd's request size (46.15)](bugs/cluster/fences-exceeded-the-request-size-of-etcd.md)
 - [Other groups refused the server's own mount (7.4)](bugs/cluster/host-mount-refused-by-other-groups.md)
 - [While the map was lost, the groups forgot their volumes (46.4, 46.5)](bugs/cluster/lost-map-forgot-the-volumes.md)
 - [A lost volume map hid the peer groups (43.1, fixed)](bugs/cluster/lost-map-hid-the-peer-groups.md)
@@ -481,11 +489,15 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A replaced primary edited the volume map (8.11, fixed)](bugs/cluster/replaced-primary-edited-the-volume-map.md)
 - [A restore of etcd ended a kernel client's fence in the other groups (63.8)](bugs/cluster/restored-etcd-ended-a-fence.md)
 - [A restored etcd brought back the earlier permissions above a volume](bugs/cluster/restored-etcd-returns-parent-permissions.md)
+- [A restored etcd gave a reassigned volume back to its former group (84.1)](bugs/cluster/restored-etcd-undid-a-reassignment.md)
 - [A restored group passed a kernel client's lock on without a fence (63.9)](bugs/cluster/restored-group-fenced-no-kernel-client.md)
 - [A restore recreated a volume's root as a plain directory (6.41)](bugs/cluster/restored-volume-root-was-a-plain-directory.md)
+- [A retired group made `cluster status` fail for ever](bugs/cluster/retired-group-failed-status.md)
+- [A reload confirmed reverted rules that a successor then replaced (84.2)](bugs/cluster/reverted-rules-returned-after-a-switchover.md)
 - [After a switchover of the root group, unlocks waited for unrelated groups (43.4)](bugs/cluster/root-switchover-forgot-host-lists.md)
 - [Rules that SIGHUP applied without etcd were lost with their machine](bugs/cluster/rules-from-a-signal-were-lost-with-their-machine.md)
 - [A volume's `.snapshot` ignored the former mode of the directories above it](bugs/cluster/snapshot-ignored-a-former-parent-mode.md)
+- [The snapshots of 0.5.0 ignored the permissions above a volume (85.1)](bugs/cluster/snapshots-of-0-5-0-ignored-the-parents.md)
 - [A successor fenced the wrong group (66.5)](bugs/cluster/successor-fenced-wrong-group.md)
 - [A user could lock everyone out of a future volume](bugs/cluster/user-owned-a-parent-on-a-volume-group.md)
 
@@ -508,6 +520,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A close during a lock wait left its process unfenced (4.23)](bugs/mount/close-during-a-wait-ended-the-fence.md)
 - [Any close outside the PID namespace ended the fence](bugs/mount/close-outside-the-pid-namespace-ended-the-fence.md)
 - [A close or unlock succeeded without its commit](bugs/mount/close-without-commit.md)
+- [A mount in a container dropped a fence that a hidden process needed (87.1)](bugs/mount/container-mount-missed-detached-user.md)
 - [A copy under a lock lacked the previous holder's append (62.4)](bugs/mount/copy-under-lock-missed-append.md)
 - [`serve --mount` hung if the data directory's path led through the mountpoint (73.2)](bugs/mount/data-directory-through-mountpoint.md)
 - [A live directory looked empty after an `rmdir` race](bugs/mount/dead-inode-of-a-live-directory.md)
@@ -534,7 +547,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A mount's first size refresh needed the root directory's lock (4.20)](bugs/mount/first-size-refresh-needed-the-root-lock.md)
 - [`flock -n` blocked, and ignored signals](bugs/mount/flock-second-open.md)
 - [A `flock` upgrade released its lock without a write-back (62.9)](bugs/mount/flock-upgrade-skipped-write-back.md)
-- [A new mount was fenced at another mount's former bind path (83.1)](bugs/mount/former-bind-path-fenced-new-mount.md)
+- [A new mount is fenced at another mount's former bind path (83.1)](bugs/mount/former-bind-path-fenced-new-mount.md)
 - [`fstat` missed an append while an `ftruncate` waited (62.12)](bugs/mount/fstat-stale-during-truncation.md)
 - [`getcwd` failed after a `mkdir` of a moved directory](bugs/mount/getcwd-after-a-directory-move.md)
 - [`getcwd` failed after a repeated `mkdir` of a moved directory (4.19)](bugs/mount/getcwd-after-a-repeated-mkdir.md)
@@ -553,6 +566,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [One lock after appends to many files stalled for a minute (62.17)](bugs/mount/lock-after-many-appends-stalled.md)
 - [A lock call failed with `EBADF`, but its lock stayed (4.16)](bugs/mount/lock-wait-on-a-closed-descriptor.md)
 - [`lockf(F_TEST)` missed an OFD lock of its own process (62.23)](bugs/mount/lockf-test-missed-own-description-lock.md)
+- [Under `map_to_user`, a user with another local ID cannot append to its own file (open)](bugs/mount/mapped-user-cannot-append-to-own-file.md)
 - [An append was taken for RWF_NOAPPEND](bugs/mount/mount-append-after-a-preempted-write.md)
 - [Large appends of unknown size interleaved](bugs/mount/mount-appends-of-unknown-size.md)
 - [A close from another PID namespace skipped the write-back](bugs/mount/mount-close-from-another-pid-namespace.md)
@@ -589,10 +603,12 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A write-back replaced another client's record with zeros](bugs/mount/mount-write-back-of-kernel-zeros.md)
 - [Mounts that wrote back one file waited for each other](bugs/mount/mount-write-backs-waited-for-each-other.md)
 - [A moved file could not be opened through a bind mount (78.4)](bugs/mount/moved-file-could-not-be-reopened.md)
+- [An inotify watch or bind mount of an open file's new name got a substitute (87.2)](bugs/mount/new-name-of-open-file-had-other-inode.md)
 - [A file's new owner got `EPERM` beside a preempted lookup (45.4)](bugs/mount/new-owner-beside-preempted-lookup.md)
 - [A file's new owner got `EPERM` after another process's `stat` (45.4)](bugs/mount/new-owner-refused-after-stat.md)
 - [`RWF_NOAPPEND` of an untraceable caller appends (3.10): a failed attempt](bugs/mount/noappend-of-untraceable-caller.md)
 - [The reuse of an OFD lock's owner ID did not reproduce](bugs/mount/ofd-owner-reuse.md)
+- [`F_OFD_GETLK` with `F_UNLCK` reported the locks of others](bugs/mount/ofd-query-missed-own-lock.md)
 - [Opens stalled beside a repeated `fallocate` (3.29)](bugs/mount/open-stalled-beside-fallocate.md)
 - [Opens stall beside repeated fallocate and truncation (3.29): not fixed](bugs/mount/open-stalls-beside-fallocate.md)
 - [An open with a zero timeout waited without a bound](bugs/mount/open-without-a-wait.md)
@@ -660,6 +676,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 
 - [A backup that started during a failover lacked an unstable write (72.3)](bugs/replication/backup-during-a-failover-lacked-a-write.md)
 - [A backup held a write that the group discarded (67.5)](bugs/replication/backup-held-an-uncommitted-write.md)
+- [One bulk writer made backups on the primary fail (85.3)](bugs/replication/bulk-writer-failed-backups-on-the-primary.md)
 - [Copied directories formed a group (7.2, partly open)](bugs/replication/copied-directories-formed-a-group.md)
 - [A power loss during the recovery from etcd's loss kept intact members out (76.3)](bugs/replication/crash-during-a-rebuild-excluded-members.md)
 - [A damaged last copy was erased](bugs/replication/damaged-last-copy-was-erased.md)
@@ -681,9 +698,11 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A name service outage left the group without a primary (65.9)](bugs/replication/name-service-outage-stopped-a-failover.md)
 - [No takeover just after a complete snapshot (7.25, open, not attempted)](bugs/replication/no-takeover-after-a-complete-snapshot.md)
 - [Old disk images elected each other](bugs/replication/old-disk-images-elected-each-other.md)
+- [Without etcd, an old image gave a replaced primary its lease back (84.7)](bugs/replication/old-image-revived-a-replaced-primary.md)
 - [A replaced primary answered after an older image had shortened a promise (65.15)](bugs/replication/old-image-shortened-a-promise.md)
 - [An older image won the election while a member was being removed (65.1)](bugs/replication/old-image-won-during-a-removal.md)
 - [A pair's snapshot destroyed the second copy first](bugs/replication/pair-snapshot-destroyed-the-second-copy.md)
+- [A primary whose machine was paused kept its lease (84.5)](bugs/replication/paused-primary-kept-its-lease.md)
 - [A primary that lost large packets stayed](bugs/replication/primary-that-lost-large-packets-stayed.md)
 - [A primary that alone lacked etcd let no member rejoin (65.16)](bugs/replication/primary-without-etcd-admitted-no-voter.md)
 - [A primary without etcd kept a stalled standby (7.23, fixed)](bugs/replication/primary-without-etcd-kept-a-stalled-standby.md)
@@ -704,6 +723,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A rewind hid the earlier log (7.12, fixed)](bugs/replication/rewind-hid-the-earlier-log.md)
 - [A primary handed over when readers saturated its link](bugs/replication/saturated-primary-handed-over.md)
 - [A shortened primary lease gave two primaries](bugs/replication/shortened-primary-lease-gave-two-primaries.md)
+- [SIGTERM during a switchover took 13 s (84.8)](bugs/replication/sigterm-during-a-switchover.md)
 - [No failover happened while etcd was slow (65.17)](bugs/replication/slow-etcd-stopped-failovers.md)
 - [A standby with a smaller log destroyed its kept copy (65.7)](bugs/replication/smaller-log-destroyed-the-kept-copy.md)
 - [Damage in a snapshot was copied to a new member](bugs/replication/snapshot-damage-was-copied.md)
@@ -711,6 +731,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A snapshot overwrote the only in-sync standby (7.17, fixed)](bugs/replication/snapshot-overwrote-the-only-in-sync-standby.md)
 - [A primary with a stalled block pool stayed](bugs/replication/stalled-block-pool-kept-its-primary.md)
 - [A primary whose disk stalled stayed while clients only read (65.10)](bugs/replication/stalled-reads-kept-their-primary.md)
+- [Two faults after a stall of several members (89.1, 89.2)](bugs/replication/stalled-standbys-elected-nobody.md)
 - [A standby trusted a primary without its lease (7.13)](bugs/replication/standby-trusted-a-primary-without-its-lease.md)
 - [A standby with an equal disk deadlocked](bugs/replication/standby-with-an-equal-disk-deadlocked.md)
 - [A standby without a free block stopped all commits (46.10)](bugs/replication/standby-without-a-free-block-stopped-commits.md)
@@ -724,6 +745,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Two older images lost a write without a warning (65.5)](bugs/replication/two-old-images-lost-a-write-silently.md)
 - [An unreadable log blocked a catch-up (7.16, fixed)](bugs/replication/unreadable-log-blocked-catch-up.md)
 - [A primary with an unreadable pool stayed (46.11)](bugs/replication/unreadable-pool-kept-its-primary.md)
+- [Unstable writes outran the standbys (85.2, 85.4)](bugs/replication/unstable-writes-outran-the-standbys.md)
 - [One rolling restart that upgraded a group and removed a member stopped it (76.2)](bugs/replication/upgrade-with-a-removal-stopped-the-group.md)
 
 ## bugs/server
@@ -743,6 +765,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A kernel client could not unlock while other programs kept its slots busy (63.16, fixed in part)](bugs/state/busy-kernel-host-could-not-unlock.md)
 - [A step of the wall clock expired call records](bugs/state/call-records-expired-by-the-wall-clock.md)
 - [A cancelled lock stopped delegation, and polling found no dead holder (2.15)](bugs/state/cancelled-lock-and-polling-waits.md)
+- [Any client with a restore's name could read a partly restored file (85.20)](bugs/state/client-name-passed-a-restore-mark.md)
 - [A crash undid an acknowledged deallocation (60.7)](bugs/state/crash-undid-a-deallocation.md)
 - [`flock -s` of a snapshot's file gave EROFS on the kernel client (63.15)](bugs/state/creating-open-of-a-snapshot-file-failed.md)
 - [An open truncated the file that it had created before a restart (11.9)](bugs/state/creating-open-truncates-after-restart.md)
@@ -756,6 +779,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A killed job's unlinked file kept a quota full for two weeks (41.3)](bugs/state/expired-client-kept-a-quota-full.md)
 - [A handoff lost a reader's locks after a revocation (11.13)](bugs/state/handoff-keeps-ranges-without-access.md)
 - [One host's opens and locks exhausted the server's memory (9.3)](bugs/state/host-state-exhausted-memory.md)
+- [An invented epoch makes `health` report lost changes (open)](bugs/state/invented-epoch-reports-lost-changes.md)
 - [`copy_file_range` on the kernel client gave EINVAL (63.12)](bugs/state/kernel-copy-of-a-hole-gave-einval.md)
 - [The limits of `--delegate-to-all-clients` (2.18, open)](bugs/state/kernel-delegations-outlive-their-lease.md)
 - [A crash during a kernel client's downgrade lost a lock (2.8)](bugs/state/kernel-downgrade-lost-reply.md)
@@ -820,6 +844,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Two ways to truncate had the wrong checks (2.12)](bugs/state/truncation-checks.md)
 - [A crash removed a directory that another client had seen (11.4)](bugs/state/undurable-directory-entry.md)
 - [Starvation and waits of over a lease (2.16, 2.17): not fixed](bugs/state/unfixed-starvation-and-waits.md)
+- [No remount ended a kernel client's fence if its unmount followed a restart (86.1)](bugs/state/unmount-after-a-restart-kept-a-fence.md)
 - [Waiting writes took all the memory that reads need (70.3, 70.4)](bugs/state/waiting-writes-starved-reads.md)
 - [A whole restore left kernel clients unfenced (9.21)](bugs/state/whole-restore-left-kernel-clients-unfenced.md)
 - [Reads that had waited for a reclaim took gigabytes (70.5)](bugs/state/woken-reads-exceeded-the-buffer-limit.md)
@@ -831,6 +856,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A start without the pool's file destroyed files](bugs/storage/absent-pool-file.md)
 - [Appends to one file jammed the write queue](bugs/storage/appends-jammed-the-write-queue.md)
 - [The audit log took the reserve, and then no deletion freed space](bugs/storage/audit-log-took-the-reserve.md)
+- [Closing a store waited for its writeback (82.3)](bugs/storage/closing-waited-for-writeback.md)
 - [Two damaged blocks starved the scrub](bugs/storage/damage-starved-the-scrub.md)
 - [Deleting the snapshots did not end a history's damage](bugs/storage/damaged-history-remedy-failed.md)
 - [One failed read leaked a deleted snapshot's space](bugs/storage/deleted-snapshot-kept-space.md)
@@ -851,6 +877,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A new quota was exceeded after a failover](bugs/storage/new-quota-exceeded-after-failover.md)
 - [A read error of the past failed a later read](bugs/storage/past-read-error-failed-a-later-read.md)
 - [A damaged last frame passed for a torn write after a power loss (5.7)](bugs/storage/power-loss-hid-damaged-frame.md)
+- [Prefetch hints had no bound](bugs/storage/prefetch-hints-had-no-bound.md)
 - [Queued writes were reordered (80.3)](bugs/storage/queued-writes-were-reordered.md)
 - [A closed file filled a quota again, and a resend was refused (60.12)](bugs/storage/quota-refused-a-resend.md)
 - [Transient read errors destroyed files](bugs/storage/read-errors-destroyed-files.md)
@@ -865,12 +892,14 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Small writes to a damaged block were discarded](bugs/storage/small-writes-to-damaged-block.md)
 - [Deleting a snapshot stopped a full store](bugs/storage/snapshot-deletion-filled-the-disk.md)
 - [A new snapshot was archived into a damaged history](bugs/storage/snapshot-joined-damaged-history.md)
+- [Listing a snapshot of a directory loads its whole history (part of 9.11, open)](bugs/storage/snapshot-listing-loads-the-whole-history.md)
 - [Repeated truncations filled the disk](bugs/storage/truncations-filled-the-disk.md)
 - [A changed byte in a data file of 0.1.0 is served (5.13)](bugs/storage/unmigrated-blocks-are-unverified.md)
 - [An unreadable block after the end of the log stopped every start](bugs/storage/unreadable-unused-log-block.md)
 - [An upgrade filled the file system of the log](bugs/storage/upgrade-filled-the-log-file-system.md)
 - [An upgrade without its data files deleted them](bugs/storage/upgrade-with-absent-data-files.md)
 - [Sustained scattered updates stall writes (5.14)](bugs/storage/write-stall-under-scattered-updates.md)
+- [A close needed more disk bandwidth than with 0.5.0 (81.1)](bugs/storage/writeback-delayed-commits-on-a-slow-disk.md)
 
 ## bugs/testing
 
@@ -885,6 +914,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [The needless election of a slow primary's successor (10.1, fixed)](bugs/testing/needless-election-in-the-group-model.md)
 - [The simulator reported an allowed order of two concurrent writes (11.7)](bugs/testing/oracle-read-across-restart.md)
 - [The test of random pauses passed only by its seeds](bugs/testing/random-pauses-passed-by-their-seeds.md)
+- [The close failed with TLS unless the server's certificate named 127.0.0.1](bugs/testing/relayed-desktops-failed-with-tls.md)
 - [A test's restart of the server waited for that server](bugs/testing/restart-waited-for-its-own-close.md)
 - [A case of restores shared a mountpoint with 0.4.0](bugs/testing/restore-case-shared-a-mountpoint-with-0-4-0.md)
 - [Review of the checks that were narrowed before 0.3.0 (10.1 to 10.3)](bugs/testing/review-of-narrowed-checks.md)
