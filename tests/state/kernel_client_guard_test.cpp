@@ -1230,6 +1230,19 @@ TEST_F(KernelFenceTest, EndsAtAnUnmountWithTheClientIdFromBeforeARestart) {
   EXPECT_TRUE(server->list_fences().empty());
 }
 
+TEST_F(KernelFenceTest, OutlastsTheStaleUnmountOfAMountThatSharedItsClientId) {
+  lose_lock();
+  TestClient second_mount{*this, kOwner};
+  second_mount.establish_session();
+  ASSERT_EQ(second_mount.client_id, kernel_->client_id);
+  restart_server();
+  second_mount.replace_connection();
+  const uint32_t xid =
+      second_mount.send_without_sequence(DestroyClientidArgs{second_mount.client_id});
+  EXPECT_EQ(second_mount.get_reply(xid).status, Status::kStaleClientid);
+  EXPECT_EQ(server->list_fences().size(), 1);
+}
+
 TEST_F(KernelFenceTest, FenceWithoutAStoredMountStaysUntilARecoveredMountEnds) {
   ASSERT_EQ(take_lock(), Status::kOk);
   for (const auto& [key, row] : store->list_rows<KernelMountRow>())

@@ -14,6 +14,7 @@ request. The fence then waited for the end of a mount that no longer existed.
 
 **Cost.** The fix of 63.2 had rejected this, because two mounts with different transports can share a client ID. If one of them is stalled, the other's
 unmount ends the fence. By reading, it already did so once it had recovered, because the row follows the first mount that presents the stale ID.
+A tester then showed both, and they are [fixed](shared-client-id-ended-a-fence.md).
 
 **What remains.** In the second form, others still wait the whole grace period for that file.
 

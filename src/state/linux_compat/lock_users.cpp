@@ -14,6 +14,8 @@ using LockUserIterator = std::map<Identity, LockUser>::iterator;
 
 /// For each owner and principal. Past this, the row of the oldest boot is erased.
 constexpr size_t kMaxEarlierBootCount = 4;
+/// Stored in place of a client ID that several mounts share. No client has it.
+constexpr uint64_t kSharedClientId = UINT64_MAX;
 
 // The functions in this namespace require the records' mutex, unless they are timers.
 
@@ -52,8 +54,17 @@ void store_row(ServerState& server, LockUser& user) {
 }
 
 void set_mount(ServerState& server, LockUser& user, const Client& client) {
-  if (std::exchange(user.client_id, client.name.client_id) == client.name.client_id) return;
-  user.position = server.store.put_row({user.record_id}, KernelMountRow{user.client_id});
+  if (user.client_id == client.name.client_id && user.is_shared == client.kernel.is_shared) return;
+  user.client_id = client.name.client_id;
+  user.is_shared = client.kernel.is_shared;
+  user.position = server.store.put_row(
+      {user.record_id}, KernelMountRow{user.is_shared ? kSharedClientId : user.client_id});
+}
+
+/// Whether only the mount of `user` can present `stale_client_id`.
+bool has_stale_id(const LockUser& user, uint64_t stale_client_id) {
+  return stale_client_id != 0 && stale_client_id != kSharedClientId && !user.is_shared &&
+         user.client_id == stale_client_id;
 }
 
 LogPosition erase_lock_user(ServerState& server, LockUserIterator entry) {
@@ -264,16 +275,21 @@ void record_client_boot(ServerState& server, const Client& client) {
 }
 
 void record_mount_session(Compound& compound, Client& client) {
+  if (!client.is_linux) return;
   const uint64_t stale_client_id = compound.connection->core_state.stale_client_id;
-  if (!client.is_linux || stale_client_id == 0) return;
-  client.kernel.previous_client_id = stale_client_id;
+  if (stale_client_id != 0) client.kernel.previous_client_id = stale_client_id;
   ServerState& server = compound.get_server();
   auto& users = server.kernel_clients.lock_users;
   const std::scoped_lock lock{server.kernel_clients.mutex};
+  // A mount has one session. The new one has no slots yet, nor has one whose reply was lost.
+  client.kernel.is_shared |= std::ranges::any_of(
+      client.sessions, [](const auto& session) { return !session->slots.empty(); });
   const auto entry = users.find(get_identity(client));
   if (entry == users.end()) return;
+  LockUser& user = entry->second;
   // Release 0.5.0 stored no client ID.
-  if (LockUser& user = entry->second; user.client_id == stale_client_id || user.client_id == 0) {
+  if (has_stale_id(user, stale_client_id) || (stale_client_id != 0 && user.client_id == 0) ||
+      user.client_id == client.name.client_id) {
     set_mount(server, user, client);
     compound.require_durable(user.position);
   }
@@ -302,9 +318,9 @@ void record_stale_unmount(Compound& compound, uint64_t client_id) {
   const Principal principal = compound.get_principal();
   const std::scoped_lock lock{records.mutex};
   const auto entry = std::ranges::find_if(records.lock_users, [&](const auto& other) {
-    return other.second.client_id == client_id && has_principal(other.second.row, principal);
+    return has_stale_id(other.second, client_id) && has_principal(other.second.row, principal);
   });
-  if (client_id != 0 && entry != records.lock_users.end()) {
+  if (entry != records.lock_users.end()) {
     compound.require_durable(erase_lock_user(compound.get_server(), entry));
   }
 }

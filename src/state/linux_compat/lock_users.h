@@ -46,7 +46,7 @@ void start_lock_user_expiry(ServerState& server, const std::shared_ptr<Client>& 
 /// For a newly confirmed client.
 void record_client_boot(ServerState& server, const Client& client);
 
-/// For each CREATE_SESSION of `client`.
+/// For each CREATE_SESSION of `client`, with its mutex held and the session added.
 void record_mount_session(Compound& compound, Client& client);
 
 /// For RECLAIM_COMPLETE.

@@ -23,6 +23,7 @@ struct KernelClientRecords {
     LogPosition position = 0;  ///< Of the latest change of `row`.
     LeaseTime lock_time{};
     uint64_t client_id = 0;  ///< From its KernelMountRow, or 0.
+    bool is_shared = false;  ///< That ID names several mounts, so it counts only until it is stale.
   };
   struct Fence {
     uint64_t version = 0;  ///< The `fence_version` that first had it.

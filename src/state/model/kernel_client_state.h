@@ -124,6 +124,8 @@ struct KernelClientState {
   std::set<FileId> resend_file_ids;  ///< See state/recovery/resend_grace.h.
   /// The client ID that its mount had before this one, or 0. Readable without the mutex.
   std::atomic<uint64_t> previous_client_id = 0;
+  /// Several mounts have used this client ID. Guarded by the mutex of KernelClientRecords.
+  bool is_shared = false;
   std::atomic<bool> has_resend_grace =
       false;  ///< That set is not empty. Readable without the mutex.
 };
