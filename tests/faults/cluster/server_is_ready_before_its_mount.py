@@ -9,7 +9,6 @@ once the root group is back, and hides that record.
 --control         the job also waits until the directory is mounted
 """
 
-import contextlib
 import errno
 import fcntl
 import os
@@ -34,11 +33,6 @@ def append_record(path):
         return errno.errorcode[error.errno]
 
 
-def kill_mount_process(data_directory):
-    with contextlib.suppress(OSError, IndexError):
-        os.kill(int((data_directory / "mount.lock").read_text().split()[0]), signal.SIGKILL)
-
-
 def receive_readiness(notifications):
     try:
         return notifications.recv(100) == b"READY=1"
@@ -55,7 +49,7 @@ def check_job_at_readiness(cluster):
     notifications.settimeout(15)
     member = cluster.groups["east"].members[0]
     data_directory = cluster.directory / "single" if USES_SINGLE_SERVER else member.data_directory
-    cluster.stack.callback(kill_mount_process, data_directory)
+    cluster.stack.callback(cluster.kill_host_mounts, [data_directory])
     is_root_group_down = not USES_SINGLE_SERVER and not IS_CONTROL
     if is_root_group_down:
         cluster.root.stop_members()

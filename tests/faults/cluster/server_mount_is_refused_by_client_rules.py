@@ -9,7 +9,6 @@ With --unlisted-host, connections to east come from an address that allow_networ
 """
 
 import contextlib
-import os
 import pathlib
 import signal
 import socket
@@ -57,8 +56,7 @@ def check_server_mount(cluster):
     member.start_server()
     cluster.root.move_primary(member)
     wait_until(lambda: f" {mount_point} " in pathlib.Path("/proc/self/mounts").read_text())
-    mount_pid = int((member.data_directory / "mount.lock").read_text().split()[0])
-    cluster.stack.callback(os.kill, mount_pid, 9)
+    cluster.stack.callback(cluster.kill_host_mounts, [member.data_directory])
     if not IS_CONTROL:
         member.settings_path.write_text('[[client]]\nnetwork = "127.9.0.0/16"\n')
         member.run_admin("reload").check_returncode()

@@ -114,6 +114,16 @@ class Workspace:
                 lines = path.read_text(errors="replace").splitlines()[-line_count:]
                 print(f"--- {path.name}", *lines, sep="\n")
 
+    def kill_host_mounts(self, data_directories):
+        """Ends the processes of `serve --mount`, after the servers that would restart them."""
+        for process in self.child_processes:
+            process.kill()
+        for directory in data_directories:
+            with contextlib.suppress(OSError, ValueError, IndexError):
+                process_id = int(pathlib.Path(directory, "mount.lock").read_text().split()[0])
+                if str(self.directory) in pathlib.Path(f"/proc/{process_id}/cmdline").read_text():
+                    os.kill(process_id, signal.SIGKILL)
+
     def close(self):
         try:
             self.stack.close()

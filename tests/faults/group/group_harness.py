@@ -7,7 +7,6 @@ A group has its program's default commit rule, unless a script gets --commit-maj
 --commit-all. The default of 0.5.0 is a majority.
 """
 
-import contextlib
 import json
 import math
 import os
@@ -311,18 +310,8 @@ class Group(common.Workspace):
         in_sync = [member["name"] for member in status.get("members", []) if member["in_sync"]]
         return f"{name}: { {key: status[key] for key in keys if key in status} } in_sync={in_sync}"
 
-    def kill_host_mounts(self):
-        """Ends the processes of `serve --mount`, which outlive their servers."""
-        for path in self.directory.glob("?/mount.lock"):
-            with contextlib.suppress(OSError, ValueError, IndexError):
-                process_id = int(path.read_text().split()[0])
-                if self.directory.name in pathlib.Path(f"/proc/{process_id}/cmdline").read_text():
-                    os.kill(process_id, signal.SIGKILL)
-
     def close(self):
-        for process in self.child_processes:
-            process.kill()
-        self.kill_host_mounts()
+        self.kill_host_mounts(self.directory.glob("?"))
         super().close()
 
 
