@@ -75,6 +75,10 @@ class SlowMemberDetector {
   /// Whether large writes are streaming, and the standby stores them at least half as fast as they
   /// are logged. The whole queue then forms at the slowest standby, however small the difference.
   [[nodiscard]] bool has_bulk_write_lag(const std::string& name) const;
+  /// How long ago the faster standbys passed `position`, or 0 if they have not.
+  [[nodiscard]] Duration get_lag_behind_standbys(uint64_t position, TimePoint now) const {
+    return get_lag(&Progress::on_half_of_standbys, position, now);
+  }
   /// Whether this primary's disk, network or CPU is much slower than those of two standbys.
   [[nodiscard]] bool is_primary_slow() const { return is_primary_slow_; }
 

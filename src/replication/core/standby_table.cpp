@@ -25,7 +25,8 @@ StandbyTable::StandbyTable(const GroupView& view, TimePoint now)
 void StandbyTable::record_acknowledgement(const Replica& replica, uint64_t position,
                                           TimePoint now) {
   Standby& standby = find_or_reset_standby(replica, now);
-  if (position > standby.acknowledged_position && detector_.has_bulk_write_lag(replica.name)) {
+  if (position > standby.acknowledged_position && detector_.has_bulk_write_lag(replica.name) &&
+      detector_.get_lag_behind_standbys(position, now) < standby_timeout_) {
     standby.bulk_write_time = now;
   }
   standby.acknowledged_position = position;

@@ -278,6 +278,7 @@ bool StorePipeline::wake_queued_writers() {
   if (!log_.check_running()) return write_queue_.wake_writers(0);
   // On a full disk, each retry fails at once.
   if (space_.is_out_of_space()) return write_queue_.wake_writers(UINT64_MAX);
+  if (!LogWriter::Lock{log_}.is_writable()) return write_queue_.wake_writers(0);
   const uint64_t commit_headroom = compute_commit_headroom(LogWriter::Lock{log_});
   return write_queue_.wake_writers(std::min(commit_headroom, log_.get_write_headroom()));
 }

@@ -51,6 +51,7 @@ class LogWriter {
     [[nodiscard]] LogPosition get_next_position() const { return log_.last_cursor_.position + 1; }
     [[nodiscard]] const EpochHistory& get_epochs() const { return log_.epochs_; }
     [[nodiscard]] bool is_out_of_space() const { return log_.statistics_.is_out_of_space; }
+    [[nodiscard]] bool is_writable() const { return log_.is_writable(); }
     /// Whether a write fits the write buffer and the log. Counts a refusal.
     [[nodiscard]] bool admit_write();
     /// Starts the sync of the mutations so far. Otherwise it waits a few milliseconds for a
