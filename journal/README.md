@@ -227,6 +227,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [Ordinary programs on a mount, against 0.4.0](measurements/ordinary-programs.md)
 - [The promise check of release 0.5.0](measurements/promise-check-of-0-5-0.md)
 - [The close at ten times the size](measurements/ten-times-close.md)
+- [The close on a new store after the fix of 81.1](measurements/the-close-after-the-fix-of-81-1.md)
 - [The close after the fixes of 0.5.0's faults](measurements/the-close-after-the-fixes-of-0-5-0.md)
 - [The close after the work on speed](measurements/the-close-after-the-speed-work.md)
 - [The full close at the limits](measurements/the-close-at-the-limits.md)
@@ -743,6 +744,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [A new primary served a client that a reload had removed (68.12)](bugs/replication/takeover-used-outdated-rules.md)
 - [The simulator expected a group to survive two lost disks](bugs/replication/two-images-with-earlier-disk-ids.md)
 - [Two older images lost a write without a warning (65.5)](bugs/replication/two-old-images-lost-a-write-silently.md)
+- [The limit on the uncommitted log kept a slow standby, and made writers spin (94.1, 94.2)](bugs/replication/uncommitted-limit-kept-a-slow-standby.md)
 - [An unreadable log blocked a catch-up (7.16, fixed)](bugs/replication/unreadable-log-blocked-catch-up.md)
 - [A primary with an unreadable pool stayed (46.11)](bugs/replication/unreadable-pool-kept-its-primary.md)
 - [Unstable writes outran the standbys (85.2, 85.4)](bugs/replication/unstable-writes-outran-the-standbys.md)
@@ -835,6 +837,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [`rmdir` reported an entry that a crash removed (60.18)](bugs/state/rmdir-reported-an-uncommitted-entry.md)
 - [The unmount of a second mount ended the fence of the first (63.2)](bugs/state/second-mount-ended-a-fence.md)
 - [A pause of the server failed the waiter of a silent holder](bugs/state/server-pause-failed-a-waiter.md)
+- [The unmount of one mount ended the fence of another with the same client ID (93.2)](bugs/state/shared-client-id-ended-a-fence.md)
 - [Readers of a file with scattered locks stalled all other files (70.6)](bugs/state/shared-range-grants-were-quadratic.md)
 - [Two holders after a shorter lease and two restarts (2.4)](bugs/state/shortened-lease-overlap.md)
 - [A second open below `.snapshot` started Linux's state recovery (63.14)](bugs/state/snapshot-reopen-started-a-recovery.md)
@@ -921,6 +924,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [The fault shims missed range syncs (80.1)](bugs/testing/shims-missed-range-syncs.md)
 - [A test reconnected to a session that had expired](bugs/testing/silent-host-lost-its-session.md)
 - [The SQLite crash test timed out on a busy disk](bugs/testing/sqlite-crash-test-timed-out.md)
+- [A fault case hung in its teardown](bugs/testing/teardown-raced-a-restarted-mount.md)
 - [Tests expected a diverged member to rejoin](bugs/testing/tests-expected-a-diverged-member-to-rejoin.md)
 - [Tests that raced a timer of the product](bugs/testing/tests-that-raced-a-timer.md)
 - [Tests under injected stalls](bugs/testing/tests-under-injected-stalls.md)

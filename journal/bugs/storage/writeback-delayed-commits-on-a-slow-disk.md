@@ -53,3 +53,6 @@ inferred for it. Below about 320 MiB/s, the storm exceeds the disk with either v
 of 539\*, 1,958 and 3,302 ms, against 92, 92\* and 456 before the fix, and 176, 96 and 98 with the fourth row.
 
 **Test.** `BurstTest.OnlySmallFramesAreCopied`. The latency itself needs a quiet machine and a limited disk, and has no case.
+
+**Afterwards.** One of three [full closes with this fix](../../measurements/the-close-after-the-fix-of-81-1.md) was still slow, before its storm too, so 81.1 stays open for another cause.
+A model tester also counted a cost: of 142 damaged last frames in a burst, the 24 with a copy were restored, and for the 118 with only a mark the server refused to start.

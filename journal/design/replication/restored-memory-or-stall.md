@@ -34,4 +34,7 @@ as long, and an outage or the quota of etcd would stop a group that serves today
 **Choice.** The thresholds stay. They are short, so that they err toward waiting, which loses nothing. Exact evidence is used wherever it exists: a peer's
 echo of a later heartbeat, a later counter in etcd, and a voter's later entries of the primary's epoch.
 
+**Review.** A model tester who did not write this found the proof sound, with two corrections. The trace in etcd is not exact on a majority or in a pair, where no member is outside the voters:
+nearly every commit would need it. And 65.6 alone does have a fix, the first option, so this is a choice between it and the promised failover.
+
 **Cases.** `group/member_restored_with_memory_loses_writes --silent-primary` and `group/suspended_voter_does_not_take_over`.
