@@ -1074,16 +1074,10 @@ class KernelFenceTest : public KernelClientGuardTest {
   }
   /// As Linux after NFS4ERR_BADSESSION, presents the stale client ID before a CREATE_SESSION.
   void recover_session() {
-    const auto call_server = [&](const auto& args) {
-      return kernel_->get_reply(kernel_->send_without_sequence(args));
-    };
-    const ClientId stale_client_id = kernel_->client_id;
-    kernel_->establish_session();
-    ASSERT_EQ(call_server(CreateSessionArgs{stale_client_id}).status, Status::kStaleClientid);
-    const ChannelAttributes channel{0, 4096, 4096, 0, 2, 2};
-    const Reply reply = call_server(CreateSessionArgs{kernel_->client_id, 2, 0, channel, channel});
-    call_server(
-        DestroySessionArgs{reply.get_result<CreateSessionResult>(Op::kCreateSession).session_id});
+    kernel_->replace_connection();
+    const uint32_t xid = kernel_->send_without_sequence(CreateSessionArgs{kernel_->client_id});
+    ASSERT_EQ(kernel_->get_reply(xid).status, Status::kStaleClientid);
+    kernel_->create_session();
   }
   static void unmount_server(TestClient& client) {
     for (const uint32_t xid :
@@ -1235,6 +1229,22 @@ TEST_F(KernelFenceTest, OutlastsTheStaleUnmountOfAMountThatSharedItsClientId) {
   TestClient second_mount{*this, kOwner};
   second_mount.establish_session();
   ASSERT_EQ(second_mount.client_id, kernel_->client_id);
+  restart_server();
+  second_mount.replace_connection();
+  const uint32_t xid =
+      second_mount.send_without_sequence(DestroyClientidArgs{second_mount.client_id});
+  EXPECT_EQ(second_mount.get_reply(xid).status, Status::kStaleClientid);
+  EXPECT_EQ(server->list_fences().size(), 1);
+}
+
+TEST_F(KernelFenceTest, ClientIdIsSharedBeforeItsFirstSessionIsUsed) {
+  lose_lock();
+  restart_server();
+  recover_session();
+  TestClient second_mount{*this, kOwner};
+  second_mount.establish_session();
+  ASSERT_EQ(second_mount.client_id, kernel_->client_id);
+  second_mount.complete_reclaims();
   restart_server();
   second_mount.replace_connection();
   const uint32_t xid =

@@ -121,6 +121,10 @@ bool TestClient::is_denied(uint32_t xid) {
 
 void TestClient::establish_session(uint32_t slot_count) {
   replace_connection();
+  create_session(slot_count);
+}
+
+void TestClient::create_session(uint32_t slot_count) {
   const Reply exchange_reply = get_reply(send_without_sequence(ExchangeIdArgs{
       .verifier = verifier,
       .owner = owner_,

@@ -55,6 +55,8 @@ class TestClient {
 
   /// EXCHANGE_ID and CREATE_SESSION on a new connection.
   void establish_session(uint32_t slot_count = 16);
+  /// The same on the current connection.
+  void create_session(uint32_t slot_count = 16);
   void replace_connection();
   [[nodiscard]] std::shared_ptr<Connection> get_connection() const;
   void complete_reclaims();

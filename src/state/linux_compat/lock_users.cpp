@@ -281,9 +281,8 @@ void record_mount_session(Compound& compound, Client& client) {
   ServerState& server = compound.get_server();
   auto& users = server.kernel_clients.lock_users;
   const std::scoped_lock lock{server.kernel_clients.mutex};
-  // A mount has one session. The new one has no slots yet, nor has one whose reply was lost.
-  client.kernel.is_shared |= std::ranges::any_of(
-      client.sessions, [](const auto& session) { return !session->slots.empty(); });
+  // A mount has one session. An unused one may belong to another mount whose reply is delayed.
+  client.kernel.is_shared |= client.sessions.size() > 1;
   const auto entry = users.find(get_identity(client));
   if (entry == users.end()) return;
   LockUser& user = entry->second;
