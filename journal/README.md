@@ -917,6 +917,7 @@ reviewer's list of the limits in the manual of 0.5.0.
 - [The needless election of a slow primary's successor (10.1, fixed)](bugs/testing/needless-election-in-the-group-model.md)
 - [The simulator reported an allowed order of two concurrent writes (11.7)](bugs/testing/oracle-read-across-restart.md)
 - [The test of random pauses passed only by its seeds](bugs/testing/random-pauses-passed-by-their-seeds.md)
+- [A case of `--reassign` raced the group that it reassigns to](bugs/testing/reassignment-case-raced-a-rejoining-group.md)
 - [The close failed with TLS unless the server's certificate named 127.0.0.1](bugs/testing/relayed-desktops-failed-with-tls.md)
 - [A test's restart of the server waited for that server](bugs/testing/restart-waited-for-its-own-close.md)
 - [A case of restores shared a mountpoint with 0.4.0](bugs/testing/restore-case-shared-a-mountpoint-with-0-4-0.md)
